@@ -253,7 +253,9 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         String event = switch (request) {
             case Request.AddTag ignored -> "ADDED";
             case Request.JoinTag ignored -> "JOINED";
-            case null, default -> tag.owners().isEmpty() ? "REMOVED" : "OWNER_REMOVED";
+            case Request.ApproveChange ignored when isModelActivation() -> "EXTENDED";
+            case null -> "EXTENDED";
+            default -> tag.owners().isEmpty() ? "REMOVED" : "OWNER_REMOVED";
         };
         String target = Stream.of(tag.device(), tag.line(), tag.transformer(), tag.node())
                 .filter(Objects::nonNull)
@@ -272,6 +274,12 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         requireNonNullElse(tag.warning(), ""),
                         requireNonNullElse(tag.liveWarning(), ""),
                         "Note: " + tag.note()));
+    }
+
+    private boolean isModelActivation() {
+        return entry.receipt() != null
+                && entry.receipt().reply() instanceof AdminChange change
+                && change.action() instanceof AdminAction.ActivateModel;
     }
 
     private String describeTagTarget(Tag tag, String id) {

@@ -37,14 +37,23 @@ public record Tag(
         return withOwners(owners.stream().filter(other -> !other.equals(owner)).toList());
     }
 
+    public Tag withAddedStations(List<String> added) {
+        return copyTag(
+                Stream.concat(stations.stream(), added.stream()).distinct().toList(), owners);
+    }
+
     private Tag withOwners(List<String> newOwners) {
+        return copyTag(stations, newOwners);
+    }
+
+    private Tag copyTag(List<String> newStations, List<String> newOwners) {
         return new Tag(
                 id,
                 kind,
                 device,
                 node,
                 line,
-                stations,
+                newStations,
                 note,
                 addedAtWallTimeMs,
                 newOwners,

@@ -24,6 +24,7 @@ import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.format.FormatLevel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.order.OrderPoller;
@@ -31,6 +32,8 @@ import io.interlock.core.state.order.OrderTable;
 import io.interlock.core.state.order.OrderTracker;
 import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
+import io.interlock.core.state.table.CompiledModel;
+import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
 import java.util.ArrayList;
@@ -122,6 +125,9 @@ final class EntryApplier {
     /** During this entry, {@code transaction} has the old format level and {@code state} the new one. */
     private void applyUpgrade(EntryContent.Upgrade upgrade) {
         state.formatLevel = upgrade.formatLevel();
+        if (state.formatLevel >= ModelMigration.LOCATION_LEVEL) {
+            recordModelVersion();
+        }
         if (transaction.getFormatLevel() < 3) {
             state.getTables().applyUpgrade(transaction);
             // Level 1 did not record which changes were applied after a proposal.
@@ -292,12 +298,37 @@ final class EntryApplier {
                                 requireNonNull(tables.tags().findTag(removal.tagId()))
                                         .withoutOwner(removal.owner()),
                                 transaction);
-            case AdminAction.ActivateModel ignored -> {
-                state.tables = tables.activateModel(
-                        state.models.getCompiledModel(requireNonNull(proposal.model())), transaction);
-                modelChanged = true;
+            case AdminAction.ActivateModel ignored -> activateModel(requireNonNull(proposal.model()));
+        }
+    }
+
+    private void activateModel(EncodedModel model) {
+        CompiledModel previous = state.getTables().grid().getCompiledModel();
+        state.tables = state.getTables().activateModel(state.models.getCompiledModel(model), transaction);
+        modelChanged = true;
+        if (state.formatLevel < Supervision.FORMAT_LEVEL) {
+            // This level neither stores nor migrates it, so it must equal that of a loaded snapshot.
+            state.supervision = new Supervision(Supervision.Snapshot.EMPTY, state.getModel());
+        } else if (state.formatLevel >= ModelMigration.LOCATION_LEVEL) {
+            recordModelVersion();
+            ModelMigration migration = requireNonNull(transaction.findMigration());
+            for (RuleOverride override : state.overrides.getValues()) {
+                int device = previous.getGrid().getPoints().findIndex(override.device());
+                if (device == IdIndex.ABSENT
+                        || !migration.isSameEquipment(device)
+                        || previous.getEquipment()
+                                .listTerminalSections(device)
+                                .intStream()
+                                .anyMatch(migration::isNearChange)) {
+                    applyOverride(override.withState(RuleOverride.State.VOIDED));
+                }
             }
         }
+    }
+
+    private void recordModelVersion() {
+        state.modelVersion = transaction.getVersion();
+        state.getTables().tags().extendTags(transaction);
     }
 
     private String createAlarmId() {

@@ -78,6 +78,7 @@ public final class InterlockState implements OrderContext {
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
     long incarnation;
+    long modelVersion;
     int formatLevel = FormatLevel.OLDEST;
 
     @Nullable
@@ -110,6 +111,7 @@ public final class InterlockState implements OrderContext {
         state.term = snapshot.term();
         state.logTimeMs = snapshot.logTimeMs();
         state.incarnation = snapshot.incarnation();
+        state.modelVersion = snapshot.modelVersion();
         state.formatLevel = requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = snapshot.ruleModes();
         state.orders = new OrderTable(snapshot.orders(), snapshot.switchMarks(), state.formatLevel);
@@ -150,7 +152,8 @@ public final class InterlockState implements OrderContext {
                 orders.getOrders(),
                 orders.getMarks(),
                 proxyTable.getSelections(),
-                proxyTable.getRecentDispatches());
+                proxyTable.getRecentDispatches(),
+                modelVersion);
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
@@ -160,6 +163,7 @@ public final class InterlockState implements OrderContext {
         copy.term = term;
         copy.logTimeMs = logTimeMs;
         copy.incarnation = incarnation;
+        copy.modelVersion = modelVersion;
         copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;

@@ -1,22 +1,31 @@
 package io.interlock.core.state;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.table.CompiledModel;
+import io.interlock.core.state.table.EquipmentIndex.Equipment;
+import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
+import java.util.stream.IntStream;
 
-/** Rejects a model that would lose a dispatched command, a rule mode or the protection of a tag. */
+/** Rejects a model that would lose a dispatched command, a rule mode, a trip or the protection of a tag, or redirect an order. */
 final class ModelUpdateValidator {
     private final InterlockState state;
     private final CompiledModel current;
     private final CompiledModel next;
+    private final ModelMigration migration;
 
     ModelUpdateValidator(InterlockState state, CompiledModel next) {
         this.state = state;
         this.current = state.getTables().grid().getCompiledModel();
         this.next = next;
+        migration = next.getMigration(current);
     }
 
     /** Throws {@link RejectedException} unless the model can replace the active one now. */
@@ -30,19 +39,55 @@ final class ModelUpdateValidator {
         tables.stations()
                 .listPendingDevices()
                 .forEach(device -> requireDevice(device, "a command pending at its station"));
-        tables.tags()
-                .listTagsNearChanges(next.getMigration(current))
-                .forEach(new TagLocationValidator(current, next)::validateTag);
+        tables.tags().listTagsNearChanges(migration).forEach(new TagLocationValidator(current, next)::validateTag);
         try {
             state.getRuleModes().validateScopes(next.getGrid());
         } catch (InvalidInputException e) {
             throw RejectedException.createConflict(
                     "The model removes an element that has its own rule modes: " + e.getMessage());
         }
+        state.getRuleModes().devices().keySet().forEach(device -> requireDevice(device, "its own rule modes"));
+        IntStream.range(0, current.getGrid().getSwitchCount())
+                .filter(device -> migration.getUnmovedPoint(device) == IdIndex.ABSENT)
+                .forEach(this::validateMovedSwitch);
+        state.orders.getOrders().forEach(this::validateOrder);
+    }
+
+    /** A step on a removed switch is harmless, because it cannot run. */
+    private void validateOrder(SwitchingOrder order) {
+        for (OrderStep step : order.steps()) {
+            int device = current.getGrid().getPoints().findIndex(step.device());
+            if ((device == IdIndex.ABSENT || migration.getUnmovedPoint(device) == IdIndex.ABSENT)
+                    && next.getGrid().getPoints().findIndex(step.device()) != IdIndex.ABSENT) {
+                throw RejectedException.createConflict(
+                        "The model may give the id '%s' to other equipment, but order %s has a step on it"
+                                .formatted(step.device(), order.id()));
+            }
+        }
+    }
+
+    /** A removal within a remaining station may be a renaming, after which nothing would guard the circuit. */
+    private void validateMovedSwitch(int device) {
+        ModelDefinition.Switch definition = current.getGrid().getSwitch(device);
+        boolean isIdReused = next.getGrid().getPoints().findIndex(definition.id()) != IdIndex.ABSENT;
+        if (isIdReused || next.getGrid().getStations().findIndex(definition.station()) != IdIndex.ABSENT) {
+            if (state.orders.getMark(definition.id()).withdrawal() != null) {
+                requireDevice(definition.id(), "a withdrawn release");
+            }
+            if (OpenSwitches.hasUnreleasedTrip(state.getSupervision(), state.getTables(), device)) {
+                requireDevice(definition.id(), "an unreleased trip");
+            }
+        }
     }
 
     private void requireDevice(String device, String cause) {
-        if (current.findEqualPoint(current.getGrid().getPoints().requireIndex(device), next) == IdIndex.ABSENT) {
+        int point = current.getGrid().getPoints().requireIndex(device);
+        Equipment lost = migration.findLostEquipment(point);
+        if (lost != null) {
+            throw RejectedException.createConflict(
+                    "The model moves device '" + device + "' away from " + lost + ", but it has " + cause);
+        }
+        if (migration.getNextPoint(point) == IdIndex.ABSENT) {
             throw RejectedException.createConflict(
                     "The model removes device '" + device + "', or changes its kind or station, but it has " + cause);
         }

@@ -34,6 +34,9 @@ final class OverrideDecider {
         if (decision.outcome() != Outcome.REFUSED) {
             throw RejectedException.createConflict(subject + "its outcome is " + decision.outcome());
         }
+        if (decision.networkVersion() < context.state().modelVersion) {
+            throw RejectedException.createConflict(subject + "the model may have changed since; repeat the command");
+        }
         for (Reason reason : decision.reasons()) {
             if (!reason.allowsOverride()) {
                 throw RejectedException.createConflict(subject

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param network null before the bootstrap entry
  * @param formatLevel null for level 1
+ * @param modelVersion a network version since which the model is unchanged
  */
 public record StateSnapshot(
         long version,
@@ -36,4 +37,5 @@ public record StateSnapshot(
         @SinceLevel(2) List<SwitchingOrder> orders,
         @SinceLevel(3) List<SwitchMark> switchMarks,
         @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
-        @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches) {}
+        @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches,
+        @SinceLevel(value = 4, omittable = true) long modelVersion) {}

@@ -47,24 +47,13 @@ final class TagLocationValidator {
         }
     }
 
-    /** Each terminal must keep one of its neighbors, or the id may have passed to a switch in another bay. */
     private void validateDevice(Tag tag, int device, int nextDevice) {
         if (current.findEqualPoint(device, next) != nextDevice) {
             throw createRejection(tag, "changes the kind or station of its switch");
         }
-        for (int section : currentEquipment.listTerminalSections(device)) {
-            if (current.findEqualSection(section, next) != IdIndex.ABSENT) {
-                continue;
-            }
-            Set<Equipment> neighbors = currentEquipment.listEquipment(IntList.of(section));
-            neighbors.remove(currentEquipment.getSwitch(device));
-            neighbors.removeIf(neighbor -> !nextEquipment.contains(neighbor));
-            Set<Equipment> nextNeighbors = nextEquipment.listEquipment(nextEquipment.listTerminalSections(nextDevice));
-            if (!neighbors.isEmpty() && neighbors.stream().noneMatch(nextNeighbors::contains)) {
-                throw createRejection(
-                        tag,
-                        "moves its switch away from " + neighbors.iterator().next());
-            }
+        Equipment lost = next.getMigration(current).findLostEquipment(device);
+        if (lost != null) {
+            throw createRejection(tag, "moves its switch away from " + lost);
         }
     }
 

@@ -123,7 +123,8 @@ public final class LongHistoryGenerator {
                 state.orders(),
                 state.switchMarks(),
                 state.proxySelections(),
-                state.recentDispatches()));
+                state.recentDispatches(),
+                0));
         long ageMs = endTimeMs - computeWallTimeMs(version + offset);
         history.addCheckpoint(
                 version + offset, checkpoints.lastEntry().getValue().logTimeMs() - ageMs, bytes);

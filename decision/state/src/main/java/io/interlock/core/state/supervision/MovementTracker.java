@@ -180,6 +180,7 @@ final class MovementTracker {
                         isTrip ? logTimeMs + REPEATED_TRIP_INTERVAL_MS : history.repeatedTripUntilMs(),
                         isWithinLimits ? limits.takeToken(history) : history.rateLimitMs(),
                         (isWithinLimits || permit != null) ? 0 : history.omittedCount() + 1,
+                        null,
                         null));
         supervision.pilot.countMovement(movement.station());
     }

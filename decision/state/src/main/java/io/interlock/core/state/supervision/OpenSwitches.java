@@ -1,5 +1,7 @@
 package io.interlock.core.state.supervision;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Reading;
@@ -42,11 +44,24 @@ public final class OpenSwitches {
         return new OpenSwitch(
                 definition.id(),
                 definition.station(),
-                isTrip(definition.kind(), movement) ? OpenSwitch.Cause.TRIPPED : OpenSwitch.Cause.SWITCHED_OFF,
+                hasTripped(definition.kind(), history) ? OpenSwitch.Cause.TRIPPED : OpenSwitch.Cause.SWITCHED_OFF,
                 movement.user(),
                 movement.wallTimeMs(),
                 history.releasedBy(),
                 withdrawal);
+    }
+
+    /** Unlike {@link #findOpenSwitch}, it also holds for a switch that has not been reported since a model update. */
+    public static boolean hasUnreleasedTrip(Supervision supervision, NetworkTables tables, int device) {
+        PointHistory history = supervision.points.getHistory(device);
+        return history.releasedBy() == null
+                && hasTripped(tables.grid().getModel().getSwitchKind(device), history)
+                && supervision.findKnownValue(device, tables) != Reading.CLOSED;
+    }
+
+    private static boolean hasTripped(SwitchKind kind, PointHistory history) {
+        return history.lastMovement() != null
+                && isTrip(requireNonNullElse(history.kindAtMovement(), kind), history.lastMovement());
     }
 
     public static boolean isTrip(SwitchKind kind, Movement movement) {

@@ -1,7 +1,11 @@
 package io.interlock.core.state.supervision;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Reading;
+import io.interlock.core.format.SinceLevel;
+import io.interlock.core.model.SwitchKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param rateLimitMs the state of the switch's {@link RateLimit}
  * @param omittedCount the movements since the last archived one
  * @param releasedBy the operator who has released the open switch since its last movement
+ * @param kindAtMovement the kind of the switch at {@code lastMovement}, if a model update has changed it since
  */
 public record PointHistory(
         String point,
@@ -22,7 +27,8 @@ public record PointHistory(
         long repeatedTripUntilMs,
         long rateLimitMs,
         long omittedCount,
-        @Nullable String releasedBy) {
+        @Nullable String releasedBy,
+        @SinceLevel(value = 4, omittable = true) @Nullable SwitchKind kindAtMovement) {
     /** The off-delay of a trip alarm, which keeps a chattering breaker from ending and raising it again and again. */
     private static final long REST_TIME_MS = 2_000;
 
@@ -38,7 +44,15 @@ public record PointHistory(
 
     PointHistory markArchived(long newRateLimitMs) {
         return new PointHistory(
-                point, lastKnown, lastKnownLogTimeMs, lastMovement, repeatedTripUntilMs, newRateLimitMs, 0, releasedBy);
+                point,
+                lastKnown,
+                lastKnownLogTimeMs,
+                lastMovement,
+                repeatedTripUntilMs,
+                newRateLimitMs,
+                0,
+                releasedBy,
+                kindAtMovement);
     }
 
     PointHistory withReleasedBy(@Nullable String user) {
@@ -50,11 +64,34 @@ public record PointHistory(
                 repeatedTripUntilMs,
                 rateLimitMs,
                 omittedCount,
-                user);
+                user,
+                kindAtMovement);
+    }
+
+    /** Returns this history for the switch after a model update has replaced {@code previousKind}. */
+    PointHistory applyKindChange(SwitchKind previousKind) {
+        return new PointHistory(
+                point,
+                lastKnown,
+                lastKnownLogTimeMs,
+                lastMovement,
+                repeatedTripUntilMs,
+                rateLimitMs,
+                omittedCount,
+                null,
+                requireNonNullElse(kindAtMovement, previousKind));
     }
 
     PointHistory withLastKnown(@Nullable Reading value, @Nullable Long logTimeMs) {
         return new PointHistory(
-                point, value, logTimeMs, lastMovement, repeatedTripUntilMs, rateLimitMs, omittedCount, releasedBy);
+                point,
+                value,
+                logTimeMs,
+                lastMovement,
+                repeatedTripUntilMs,
+                rateLimitMs,
+                omittedCount,
+                releasedBy,
+                kindAtMovement);
     }
 }

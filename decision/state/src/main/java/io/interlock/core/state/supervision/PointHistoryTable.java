@@ -39,17 +39,23 @@ final class PointHistoryTable {
         return new PointHistoryTable(model, new ArrayList<>(pages));
     }
 
-    /** Returns this table for the model of {@code next}, without the points that the update removed or changed. */
-    PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration) {
+    /** Returns this table for the model of {@code next}, without the points that the update removed or moved. */
+    PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration, int formatLevel) {
         PointHistoryTable table = loadTable(next.grid().getModel(), List.of());
         for (int point = 0; point < model.getPoints().size(); point++) {
             PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
             int nextPoint = migration.getNextPoint(point);
-            if (history != null
-                    && isStored(history)
-                    && nextPoint != IdIndex.ABSENT
-                    && next.stations().getReported(nextPoint) != Reading.NEVER_REPORTED) {
+            if (history == null || !isStored(history)) {
+                continue;
+            }
+            if (formatLevel < ModelMigration.LOCATION_LEVEL) {
+                if (nextPoint != IdIndex.ABSENT && next.stations().getReported(nextPoint) != Reading.NEVER_REPORTED) {
+                    table.setHistory(nextPoint, history);
+                }
+            } else if (migration.isSameEquipment(point)) {
                 table.setHistory(nextPoint, history);
+            } else if (history.lastMovement() != null && migration.getUnmovedPoint(point) != IdIndex.ABSENT) {
+                table.setHistory(migration.getUnmovedPoint(point), history.applyKindChange(model.getSwitchKind(point)));
             }
         }
         return table;
@@ -75,7 +81,7 @@ final class PointHistoryTable {
         PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
         return history != null
                 ? history
-                : new PointHistory(model.getPoints().getId(point), null, null, null, 0, 0, 0, null);
+                : new PointHistory(model.getPoints().getId(point), null, null, null, 0, 0, 0, null, null);
     }
 
     void setHistory(int point, PointHistory history) {

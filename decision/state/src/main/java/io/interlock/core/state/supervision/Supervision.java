@@ -236,7 +236,7 @@ public final class Supervision {
     public void migratePoints(NetworkTables next, Transaction transaction) {
         ModelMigration migration = transaction.findMigration();
         if (migration != null) {
-            points = points.migrateTable(next, migration);
+            points = points.migrateTable(next, migration, transaction.getFormatLevel());
         }
     }
 

@@ -1,5 +1,10 @@
 package io.interlock.core.state.table;
 
+import static io.interlock.core.api.schedule.PlanRequest.Equipment.LINE;
+import static io.interlock.core.api.schedule.PlanRequest.Equipment.TRANSFORMER;
+import static io.interlock.core.kernel.network.Feature.LOAD;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
@@ -16,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The primary equipment of one model, by id and by section. Immutable. */
@@ -96,6 +102,14 @@ public final class EquipmentIndex {
         return model.getNode2(device) == IdIndex.ABSENT
                 ? IntList.of(section1)
                 : IntList.of(section1, model.getNodeSection(model.getNode2(device)));
+    }
+
+    /** Returns the switches with two terminals that touch {@code section}. */
+    IntStream streamSeriesSwitches(int section) {
+        return listEdges(section)
+                .intStream()
+                .filter(edge -> adjacency.getKind(edge).isSwitch())
+                .map(adjacency::getElement);
     }
 
     /** Returns {@code section} and all that transformers join to it without a switch. */

@@ -5,20 +5,30 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.state.table.EquipmentIndex.Equipment;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a model's activation that depends on the two models alone, so that a worker can compute it while the
  * proposal awaits approval. Immutable.
  */
 public final class ModelMigration {
+    /** The first format level at which an activation compares the locations of points, and the branches of sections. */
+    public static final int LOCATION_LEVEL = 4;
+
     private final String previousModelHash;
     private final int[] previousPoints;
     private final int[] previousSections;
     private final int[] nextPoints;
     private final int[] nextSections;
     private final BitSet sectionsNearChanges = new BitSet();
+    private final BitSet sectionsWithOtherBranches = new BitSet();
+    private final int[] unmovedPoints;
+    private final Int2ObjectMap<Equipment> lostEquipmentByPoint = new Int2ObjectOpenHashMap<>();
     private final TopologyState initialTopology;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
@@ -33,11 +43,56 @@ public final class ModelMigration {
         initialTopology = createNormalTopology(next.getGrid());
         EquipmentIndex equipment = previous.getEquipment();
         for (int section = 0; section < nextSections.length; section++) {
-            if (nextSections[section] == IdIndex.ABSENT || !equipment.hasEqualBranches(section, next.getEquipment())) {
+            sectionsWithOtherBranches.set(section, !equipment.hasEqualBranches(section, next.getEquipment()));
+            if (nextSections[section] == IdIndex.ABSENT || sectionsWithOtherBranches.get(section)) {
                 equipment.listCoupledSections(section).forEach(sectionsNearChanges::set);
                 equipment.listNeighborSections(section).forEach(sectionsNearChanges::set);
             }
         }
+        unmovedPoints = nextPoints.clone();
+        compareLocations(previous.getGrid(), new PointLocations(previous, next));
+    }
+
+    private void compareLocations(GridModel model, PointLocations locations) {
+        sectionsNearChanges.stream()
+                .flatMap(section -> model.getSectionNodes(section).intStream())
+                .map(model::getNodeStation)
+                .distinct()
+                .flatMap(station -> model.getStationPoints(station).intStream())
+                .forEach(point -> {
+                    unmovedPoints[point] = locations.findNextPoint(point);
+                    Equipment lost = unmovedPoints[point] == IdIndex.ABSENT ? null : locations.findLostEquipment(point);
+                    if (lost != null) {
+                        unmovedPoints[point] = IdIndex.ABSENT;
+                        lostEquipmentByPoint.put(point, lost);
+                    }
+                });
+    }
+
+    /** Returns the point of the next model with the same id and location, of any kind, or {@link IdIndex#ABSENT}. */
+    public int getUnmovedPoint(int previousPoint) {
+        return unmovedPoints[previousPoint];
+    }
+
+    /** Returns whether the point's id names equipment of the same kind and location in the next model. */
+    public boolean isSameEquipment(int previousPoint) {
+        return nextPoints[previousPoint] != IdIndex.ABSENT && unmovedPoints[previousPoint] != IdIndex.ABSENT;
+    }
+
+    /** Returns equipment from which the update moves the point away, or null. */
+    public @Nullable Equipment findLostEquipment(int previousPoint) {
+        return lostEquipmentByPoint.get(previousPoint);
+    }
+
+    /** Returns whether an authorization for the point survives the activation in {@code transaction}. */
+    boolean keepsAuthorization(int previousPoint, Transaction transaction) {
+        return transaction.getFormatLevel() < LOCATION_LEVEL || isSameEquipment(previousPoint);
+    }
+
+    /** Returns whether the activation in {@code transaction} counts the section as unchanged. */
+    boolean keepsSection(int previousSection, Transaction transaction) {
+        return nextSections[previousSection] != IdIndex.ABSENT
+                && (transaction.getFormatLevel() < LOCATION_LEVEL || !sectionsWithOtherBranches.get(previousSection));
     }
 
     boolean startsFrom(CompiledModel model) {
@@ -65,7 +120,7 @@ public final class ModelMigration {
     }
 
     /** Returns false if the section, its neighbors and all that transformers join to it are the same in both models. */
-    boolean isNearChange(int previousSection) {
+    public boolean isNearChange(int previousSection) {
         return sectionsNearChanges.get(previousSection);
     }
 

@@ -99,6 +99,7 @@ public record NetworkTables(
         List<SensorOutage> remainingOutages = outages.getValues().stream()
                 .filter(outage ->
                         grid.getCompiledModel().findEqualPoint(getPoint(outage.sensor()), model) != IdIndex.ABSENT)
+                .filter(outage -> migration.keepsAuthorization(getPoint(outage.sensor()), transaction))
                 .toList();
         return assembleTables(
                 next,

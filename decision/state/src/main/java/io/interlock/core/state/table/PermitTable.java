@@ -13,7 +13,6 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.SectionSet;
 import io.interlock.core.state.log.PermitRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -80,10 +79,11 @@ public final class PermitTable {
         PermitTable table = new PermitTable(next);
         for (TrackedPermit tracked : permits.getValues()) {
             int[] sections = tracked.record().affectedSections().toArray();
-            boolean isUnchanged = true;
+            boolean isUnchanged = migration.keepsAuthorization(
+                    model.getPoints().requireIndex(tracked.getPermit().device()), transaction);
             for (int index = 0; index < sections.length; index++) {
+                isUnchanged &= migration.keepsSection(sections[index], transaction);
                 sections[index] = migration.getNextSection(sections[index]);
-                isUnchanged &= sections[index] != IdIndex.ABSENT;
             }
             if (isUnchanged) {
                 table.storePermit(tracked.withRecord(tracked.record().withAffectedSections(SectionSet.of(sections))));

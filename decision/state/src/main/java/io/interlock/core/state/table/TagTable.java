@@ -1,11 +1,15 @@
 package io.interlock.core.state.table;
 
+import static io.interlock.core.api.TagKind.DO_NOT_OPERATE;
+import static io.interlock.core.api.TagKind.PORTABLE_EARTH;
+import static io.interlock.core.kernel.network.Feature.HOLD;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -77,12 +81,31 @@ public final class TagTable {
         return table;
     }
 
+    /** Adds to each tag the stations that model updates have added to its section. The first one, which has its alarm, stays. */
+    public void extendTags(Transaction transaction) {
+        GridModel model = grid.getModel();
+        List<Tag> extended = new ArrayList<>();
+        for (Int2ObjectOpenHashMap<List<Tag>> index : List.of(holdsBySection, earthsBySection)) {
+            index.forEach((section, sectionTags) -> {
+                List<String> stations = model.getSectionNodes(section)
+                        .intStream()
+                        .mapToObj(node -> model.getNode(node).station())
+                        .toList();
+                sectionTags.stream()
+                        .filter(tag -> !tag.stations().containsAll(stations))
+                        .forEach(tag -> extended.add(tag.withAddedStations(stations)));
+            });
+        }
+        extended.sort(Comparator.comparing(Tag::id));
+        extended.forEach(tag -> applyTag(tag, transaction));
+    }
+
     /** Returns the tags that {@code migration} could move, ordered by id. */
     public List<Tag> listTagsNearChanges(ModelMigration migration) {
-        EquipmentIndex equipment = grid.getCompiledModel().getEquipment();
+
         List<Tag> found = new ArrayList<>();
         tagsByDevice.forEach((device, deviceTags) -> {
-            if (equipment.listTerminalSections(device).intStream().anyMatch(migration::isNearChange)) {
+            if (!migration.isSameEquipment(device)) {
                 found.addAll(deviceTags);
             }
         });
