@@ -7,6 +7,8 @@ import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.gateway.ReplicaToGateway.ProxyResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,11 +18,15 @@ import org.slf4j.LoggerFactory;
 /** Sends the commands of a gateway's proxies to the leader, and again to each new one until they are released. */
 public final class ProxyClient implements LeaderChannel.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProxyClient.class);
+    private static final int MAX_RECENT_RELEASES = 1_024;
 
     private final LeaderChannel leader;
     private final DiagnosisReporter diagnoses;
     private final String user;
     private final Map<String, OpenRequest> requestsById = new LinkedHashMap<>();
+
+    /** The latest releases of selects. No leader acknowledges them, and a repetition has no effect. */
+    private final Deque<GatewayToReplica.ProxyRelease> recentReleases = new ArrayDeque<>();
 
     private record OpenRequest(String station, GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
 
@@ -42,8 +48,17 @@ public final class ProxyClient implements LeaderChannel.Listener {
     /** Ends the retries and results of a request, and cancels its permit if that is still ISSUED. Thread-safe. */
     void releaseRequest(String requestId) {
         leader.getLoop().execute(() -> {
-            if (requestsById.remove(requestId) != null) {
-                leader.sendToLeader(new GatewayToReplica.ProxyRelease(requestId));
+            OpenRequest request = requestsById.remove(requestId);
+            if (request == null) {
+                return;
+            }
+            var release = new GatewayToReplica.ProxyRelease(requestId);
+            leader.sendToLeader(release);
+            if (!request.message().command().dispatch()) {
+                recentReleases.add(release);
+                if (recentReleases.size() > MAX_RECENT_RELEASES) {
+                    recentReleases.removeFirst();
+                }
             }
         });
     }
@@ -60,6 +75,8 @@ public final class ProxyClient implements LeaderChannel.Listener {
 
     @Override
     public void onNewLeader() {
+        // Releases come first, because their permits may reserve the devices of the open requests.
+        recentReleases.forEach(leader::sendToLeader);
         requestsById.values().forEach(request -> leader.sendToLeader(request.message()));
     }
 
