@@ -12,7 +12,6 @@ import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointType;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,13 +39,21 @@ final class DataTransfer {
     /** The unterminated interrogation of another master that replaced no poll. */
     private @Nullable Asdu relayedInterrogation;
 
-    /** The common addresses without a poll that have confirmed an interrogation, and not terminated it. */
-    private final BitSet replyingCommonAddresses = new BitSet();
+    /** The number of interrogations of common addresses without a poll that are neither rejected nor terminated. */
+    private final Map<InterrogationKey, Integer> openInterrogationCounts = new LinkedHashMap<>();
 
     private @Nullable Asdu waitingInterrogation;
     private long lastReplyActivityNs;
     private long relayedSendTimeNs;
     private @Nullable Long latestAnsweredSendTimeNs;
+
+    private record InterrogationKey(int commonAddress, int qualifier) {
+        InterrogationKey(Asdu interrogation) {
+            this(
+                    interrogation.commonAddress(),
+                    interrogation.objects().getFirst().value());
+        }
+    }
 
     private record OverflowSignal(StationReadings station, PointAddress point) {
         boolean isRaisedBy(Asdu asdu) {
@@ -160,10 +167,11 @@ final class DataTransfer {
         }
         if (request.isBroadcast()) {
             pollers.forEach(addressed -> addressed.joinBroadcast(request, nowNs));
+        } else if (poller == null) {
+            openInterrogationCounts.merge(new InterrogationKey(request), 1, Integer::sum);
         }
         relayedInterrogation = request;
         waitingInterrogation = null;
-        replyingCommonAddresses.clear();
         relayedSendTimeNs = nowNs;
         lastReplyActivityNs = nowNs;
         sender.sendAsdu(request);
@@ -186,7 +194,12 @@ final class DataTransfer {
         if (poller != null) {
             return poller.acceptInterrogationResponse(response, nowNs);
         }
-        replyingCommonAddresses.set(response.commonAddress(), !isLast);
+        if (isLast) {
+            openInterrogationCounts.computeIfPresent(
+                    new InterrogationKey(response), (key, count) -> count > 1 ? count - 1 : null);
+        } else {
+            openInterrogationCounts.putIfAbsent(new InterrogationKey(response), 1);
+        }
         // Some stations mirror the broadcast address once, instead of responding with each of their own.
         for (Poller addressed : pollersByCommonAddress.values()) {
             if (response.isBroadcast() && addressed.isAwaitingBroadcastReply()) {
@@ -267,7 +280,8 @@ final class DataTransfer {
         }
         // Some stations include data of other common addresses in a reply.
         return !isRelayedReply(commonAddress, cause)
-                && !replyingCommonAddresses.get(commonAddress)
+                && (addressed != null
+                        || !openInterrogationCounts.containsKey(new InterrogationKey(commonAddress, cause)))
                 && pollers.stream().noneMatch(Poller::isRelaying)
                 && (addressed == null ? pollers : List.of(addressed))
                         .stream().anyMatch(poller -> poller.isOwnReplyCause(cause));

@@ -70,6 +70,9 @@ final class SwitchOperation {
         point = station.findAddresses(command.device());
         if (point == null) {
             address = PointList.NO_ADDRESS;
+        } else if (scadaFrames != null) {
+            // The SCADA may also use the synchronize address for a command without synchronize, such as an opening.
+            address = scadaFrames.execute().objects().getFirst().address();
         } else {
             address = command.synchronize() ? point.synchronizeAddress() : point.commandAddress();
         }

@@ -1,35 +1,29 @@
 package io.interlock.gateway.proxy;
 
 /**
- * Dates the frames of a connection. While the process is paused they wait in the socket, so those that are read just
- * after a pause count as having arrived at its start.
+ * Dates the frames of a connection, which wait in the socket while the process is paused. The event loop polls its sockets
+ * between two ticks of a periodic timer, so a frame arrived after the tick before the last, however the process stalled.
  */
 final class ArrivalClock {
+    /** A frame that cannot have waited this long counts as having arrived when it is read. */
     private static final long MIN_PAUSE_MS = 300;
-    private static final long BACKLOG_READ_TIME_MS = 100;
 
-    private long lastActivityMs;
-    private long pauseStartMs;
-    private long backlogEndMs = Long.MIN_VALUE;
+    private long previousTickMs;
+    private long lastTickMs;
 
     ArrivalClock(long nowMs) {
-        lastActivityMs = nowMs;
+        previousTickMs = nowMs;
+        lastTickMs = nowMs;
     }
 
-    /** Call it at intervals well below {@link #MIN_PAUSE_MS}. */
-    void recordActivity(long nowMs) {
-        if (nowMs - lastActivityMs >= MIN_PAUSE_MS) {
-            if (lastActivityMs > backlogEndMs) {
-                pauseStartMs = lastActivityMs;
-            }
-            backlogEndMs = nowMs + BACKLOG_READ_TIME_MS;
-        }
-        lastActivityMs = nowMs;
+    /** Call it only from one periodic timer of the socket's loop, with a period below half of {@link #MIN_PAUSE_MS}. */
+    void recordTick(long nowMs) {
+        previousTickMs = lastTickMs;
+        lastTickMs = nowMs;
     }
 
-    /** Returns the earliest time at which a frame that is read at {@code nowMs} may have arrived. */
+    /** Returns the arrival time of a frame that is read at {@code nowMs}: after a pause, the earliest possible one. */
     long estimateArrivalMs(long nowMs) {
-        recordActivity(nowMs);
-        return nowMs <= backlogEndMs ? pauseStartMs : nowMs;
+        return nowMs - previousTickMs >= MIN_PAUSE_MS ? previousTickMs : nowMs;
     }
 }

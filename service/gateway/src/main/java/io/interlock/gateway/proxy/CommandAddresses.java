@@ -7,7 +7,6 @@ import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.iec104.asdu.AsduType;
-import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.CommandKind;
 import io.interlock.iec104.pointlist.CommandType;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
@@ -66,10 +65,6 @@ final class CommandAddresses {
                 }
             }
         }
-    }
-
-    static boolean isSelect(RawAsdu switchCommand) {
-        return (switchCommand.getQualifier() & InformationObject.SELECT) != 0;
     }
 
     @Nullable

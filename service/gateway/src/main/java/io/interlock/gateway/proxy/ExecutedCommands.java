@@ -11,31 +11,59 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The frames of the SCADA's executes until their delivery deadline, even if its connection ends before the delivery. */
+/**
+ * The SCADA's executes until their delivery deadline, even if its connection ends before the delivery. A delivery has no
+ * request id, so the executes of one device and action have distinct deadlines, which identify them.
+ */
 final class ExecutedCommands {
     /** A station accepts a time tag that is this much older, so a select that waited no longer is sent unchanged. */
     private static final long MAX_UNCHANGED_SELECT_AGE_MS = 1_000;
 
-    private final Map<Key, CommandFrames> framesByKey = new HashMap<>();
+    private final Map<Key, Execute> executesByKey = new HashMap<>();
+
+    /** The request that an execute caused, and the frames to send if it is dispatched. */
+    record Execute(Request.ProxyCommand request, CommandFrames frames) {}
 
     private record Key(String device, Action action, long deadlineMs) {}
 
     /** A select, and its arrival on the clock of the outstation's connection. */
     record Select(RawAsdu asdu, long arrivalMs) {}
 
+    /** Returns the latest deadline, at most {@code maxDeadlineMs}, that no execute of this device and action has. */
+    long findUnusedDeadlineMs(String device, Action action, long maxDeadlineMs) {
+        long deadlineMs = maxDeadlineMs;
+        while (executesByKey.containsKey(new Key(device, action, deadlineMs))) {
+            deadlineMs--;
+        }
+        return deadlineMs;
+    }
+
+    /** The deadline of {@code command} must come from {@link #findUnusedDeadlineMs}. */
     void addCommand(Request.ProxyCommand command, @Nullable Select select, RawAsdu execute, long arrivalMs) {
-        framesByKey.keySet().removeIf(key -> key.deadlineMs() < arrivalMs);
+        executesByKey.keySet().removeIf(key -> key.deadlineMs() < arrivalMs);
         Asdu executeFrame = execute.decodeAsdu();
-        framesByKey.putIfAbsent(
-                new Key(command.device(), command.action(), command.deadlineStationClockMs()),
-                new CommandFrames(
-                        select == null ? null : createSelectFrame(select, executeFrame, arrivalMs), executeFrame));
+        Asdu selectFrame = select == null ? null : createSelectFrame(select, executeFrame, arrivalMs);
+        executesByKey.put(createKey(command), new Execute(command, new CommandFrames(selectFrame, executeFrame)));
+    }
+
+    /** Call it only if {@code command} can no longer be delivered, because its deadline becomes available again. */
+    void removeCommand(Request.ProxyCommand command) {
+        executesByKey.computeIfPresent(
+                createKey(command), (key, execute) -> execute.request().equals(command) ? null : execute);
     }
 
     /** Returns null if {@code command} does not come from a SCADA, or its deadline has passed. */
     @Nullable
-    CommandFrames findFrames(FieldCommand command) {
-        return framesByKey.get(new Key(command.device(), command.action(), command.deadlineStationClockMs()));
+    Execute findExecute(FieldCommand command) {
+        Execute execute =
+                executesByKey.get(new Key(command.device(), command.action(), command.deadlineStationClockMs()));
+        // A synchronized close of the API can have the same deadline. Frames at the command address would bypass the
+        // relay.
+        return execute != null && command.synchronize() && !execute.request().synchronize() ? null : execute;
+    }
+
+    private static Key createKey(Request.ProxyCommand command) {
+        return new Key(command.device(), command.action(), command.deadlineStationClockMs());
     }
 
     /**
@@ -49,7 +77,7 @@ final class ExecutedCommands {
         long waitMs = executeArrivalMs - select.arrivalMs();
         boolean needsNewTag = waitMs > MAX_UNCHANGED_SELECT_AGE_MS
                 && TimeTag.computeInterval(object.timeTag(), executeTag)
-                        .filter(interval -> Math.abs(interval.toMillis() - waitMs) <= MAX_UNCHANGED_SELECT_AGE_MS)
+                        .filter(interval -> interval.toMillis() - waitMs <= MAX_UNCHANGED_SELECT_AGE_MS)
                         .isPresent();
         return needsNewTag
                 ? frame.withObject(new InformationObject(object.address(), object.value(), 0, executeTag))

@@ -6,13 +6,16 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.CommandKind;
+import java.util.Arrays;
 
 /** The header and first object of an encoded ASDU of any type, which a relay must read without decoding the rest. */
 final class RawAsdu {
     static final int HEADER_BYTES = 6;
     private static final int ELEMENT_OFFSET = 9;
     private static final int CAUSE_OFFSET = 2;
+    private static final int ORIGINATOR_OFFSET = 3;
     private static final int COMMON_ADDRESS_OFFSET = 4;
     private static final int TEST_BIT = 0x80;
     private static final int NEGATIVE_BIT = 0x40;
@@ -130,6 +133,35 @@ final class RawAsdu {
         return readNumber(ELEMENT_OFFSET, 1);
     }
 
+    /** Returns true if this is a command with the S/E bit, which in a setpoint follows the value. */
+    boolean isSelect() {
+        int qualifier = switch (getType()) {
+            case 45, 46, 47, 58, 59, 60 -> getQualifier();
+            case 48, 49, 61, 62 -> readNumber(ELEMENT_OFFSET + 2, 1);
+            case 50, 63 -> readNumber(ELEMENT_OFFSET + 4, 1);
+            default -> 0;
+        };
+        return (qualifier & InformationObject.SELECT) != 0;
+    }
+
+    boolean isLastResponse() {
+        return isRejection() || getCause() == Cause.ACTIVATION_TERMINATION;
+    }
+
+    boolean hasSameOriginator(RawAsdu other) {
+        return bytes[ORIGINATOR_OFFSET] == other.bytes[ORIGINATOR_OFFSET];
+    }
+
+    /** Returns true if all octets after the cause equal those of {@code request}. */
+    boolean isMirrorOf(RawAsdu request) {
+        return Arrays.equals(
+                bytes, ORIGINATOR_OFFSET, bytes.length, request.bytes, ORIGINATOR_OFFSET, request.bytes.length);
+    }
+
+    int getConfirmationCause() {
+        return getCause() == Cause.DEACTIVATION ? Cause.DEACTIVATION_CONFIRMATION : Cause.ACTIVATION_CONFIRMATION;
+    }
+
     Key getKey() {
         return new Key(getType(), getCommonAddress(), getObjectAddress());
     }
@@ -143,9 +175,7 @@ final class RawAsdu {
 
     /** Returns the confirmation of this activation or deactivation. */
     RawAsdu createConfirmation(boolean isPositive) {
-        return createReply(
-                getCause() == Cause.DEACTIVATION ? Cause.DEACTIVATION_CONFIRMATION : Cause.ACTIVATION_CONFIRMATION,
-                !isPositive);
+        return createReply(getConfirmationCause(), !isPositive);
     }
 
     RawAsdu withCommonAddress(int commonAddress) {

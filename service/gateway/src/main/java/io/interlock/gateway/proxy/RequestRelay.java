@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the SCADA's requests to one connection of the outstation, and the responses to the link that asked. The links
@@ -19,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestRelay {
     private static final int MAX_WAITING_REQUESTS = 256;
-    private static final int MAX_RESPONSE_ROUTES = 1_024;
 
     private static final long MIN_INTERROGATION_PAUSE_MS = 100;
     private static final long MAX_INTERROGATION_PAUSE_MS = 10_000;
 
-    /** Ends an interrogation that the outstation does not terminate. */
+    /** After this much silence, the next interrogation no longer waits for the termination of the current one. */
     private static final long INTERROGATION_SILENCE_MS = 2_000;
 
     private final StationChannel channel;
@@ -32,8 +30,8 @@ final class RequestRelay {
     private final Set<Integer> broadcastTargets;
     private final SequencedMap<ScadaLink, Deque<Waiting>> requestsByLink = new LinkedHashMap<>();
     private final SequencedMap<ScadaLink, Deque<Waiting>> interrogationsByLink = new LinkedHashMap<>();
-    private final SequencedMap<RawAsdu.Key, ScadaLink> linksByRequest = new LinkedHashMap<>();
-    private @Nullable Waiting interrogation;
+    private final ResponseRoutes responseRoutes = new ResponseRoutes();
+    private final InterrogationRoutes interrogationRoutes = new InterrogationRoutes();
     private long interrogationStartMs;
     private long nextInterrogationMs;
 
@@ -65,31 +63,22 @@ final class RequestRelay {
     void removeRequests(ScadaLink link) {
         requestsByLink.remove(link);
         interrogationsByLink.remove(link);
-        linksByRequest.values().removeIf(link::equals);
+        responseRoutes.removeLink(link);
+        interrogationRoutes.removeLink(link);
     }
 
     /** Passes {@code asdu} to the link whose request it answers, and returns false if it answers none. */
     boolean routeResponse(RawAsdu asdu) {
         RawAsdu.Category category = asdu.getCategory();
-        ScadaLink link = null;
         if (category == RawAsdu.Category.INTERROGATION || Cause.isInterrogated(asdu.getCause())) {
-            if (interrogation != null) {
-                link = interrogation.link();
-                // Each common address may terminate a broadcast separately, and their number is unknown.
-                boolean hasEnded = category == RawAsdu.Category.INTERROGATION
-                        && (asdu.isBroadcast() || !interrogation.asdu().isBroadcast())
-                        && (asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
-                scheduleNextInterrogation(hasEnded);
-                interrogation = hasEnded ? null : interrogation;
+            InterrogationRoutes.Match match = interrogationRoutes.routeResponse(asdu);
+            if (match == InterrogationRoutes.Match.CURRENT) {
+                scheduleNextInterrogation(!interrogationRoutes.hasCurrentRequest());
             }
-        } else if (category != RawAsdu.Category.MONITORING) {
-            link = linksByRequest.getOrDefault(
-                    asdu.getKey(), linksByRequest.get(asdu.getKey().toBroadcast()));
+            return match != InterrogationRoutes.Match.NONE;
         }
-        if (link != null) {
-            link.sendAsdu(asdu);
-        }
-        return link != null;
+        return category != RawAsdu.Category.MONITORING
+                && responseRoutes.routeResponse(asdu, channel.getStationClockMs());
     }
 
     /** Call it after each ASDU of the outstation, and several times a second. */
@@ -102,13 +91,14 @@ final class RequestRelay {
                 sendRequest(request);
             }
         }
-        if (interrogation != null && channel.hasWaitingInterrogation()) {
+        if (interrogationRoutes.hasCurrentRequest() && channel.hasWaitingInterrogation()) {
             interrogationStartMs = channel.getStationClockMs();
             scheduleNextInterrogation(false);
         } else if (!interrogationsByLink.isEmpty() && channel.getStationClockMs() >= nextInterrogationMs) {
             interrogationStartMs = channel.getStationClockMs();
             scheduleNextInterrogation(false);
-            interrogation = pollRequest(interrogationsByLink);
+            Waiting interrogation = pollRequest(interrogationsByLink);
+            interrogationRoutes.addRequest(interrogation.link(), interrogation.asdu(), interrogationStartMs);
             channel.relayInterrogation(interrogation.asdu().getBytes());
         }
     }
@@ -124,10 +114,7 @@ final class RequestRelay {
     }
 
     private void sendRequest(Waiting request) {
-        linksByRequest.putLast(request.asdu().getKey(), request.link());
-        if (linksByRequest.size() > MAX_RESPONSE_ROUTES) {
-            linksByRequest.pollFirstEntry();
-        }
+        responseRoutes.addRequest(request.link(), request.asdu(), channel.getStationClockMs());
         channel.relayAsdu(request.asdu().getBytes());
         request.onSent().run();
     }

@@ -129,8 +129,13 @@ public final class ScadaProxy implements ConnectionListener {
 
     @Override
     public @Nullable CommandFrames onCommand(FieldCommand command) {
-        sessions.forEach(session -> session.getCommands().acceptDelivery(command));
-        return executedCommands.findFrames(command);
+        ExecutedCommands.Execute execute = executedCommands.findExecute(command);
+        if (execute == null) {
+            return null;
+        }
+        String requestId = execute.request().requestId();
+        sessions.forEach(session -> session.getCommands().acceptDelivery(requestId));
+        return execute.frames();
     }
 
     @Override

@@ -173,7 +173,7 @@ final class ScadaSession {
                 && relayed.getCause() == Cause.ACTIVATION
                 && relayed.hasSingleObject()
                 && !relayed.isTest()
-                && !CommandAddresses.isSelect(relayed);
+                && !relayed.isSelect();
         CommandAddresses.Target target = isExecute ? proxy.addresses().findTarget(relayed) : null;
         if (target != null && target.isSwitch()) {
             Action action = target.decodeAction(relayed);
@@ -208,7 +208,7 @@ final class ScadaSession {
     }
 
     private void checkTimers() {
-        arrivalClock.recordActivity(channel.getStationClockMs());
+        arrivalClock.recordTick(channel.getStationClockMs());
         sendDueRequests();
         if (!proxy.activation().isActivated() && !proxy.activation().canActivateWithoutLeader()) {
             close(ScadaProxy.INACTIVE_REASON);

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
-import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.model.Action;
 import io.interlock.iec104.asdu.Cause;
@@ -104,7 +103,7 @@ final class SwitchCommands {
                         && operation.asdu.getObjectAddress() == asdu.getObjectAddress())
                 .findFirst()
                 .orElse(null);
-        boolean isSelect = CommandAddresses.isSelect(asdu);
+        boolean isSelect = asdu.isSelect();
         if (isSelect && selection != null && !selection.hasEnded) {
             selection.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
             submitOperation(selection, asdu);
@@ -120,6 +119,11 @@ final class SwitchCommands {
         }
         // The ASDU's originator address and time tag let an auditor find the command in the SCADA's own log.
         String requestId = requestIdGenerator.get() + "-" + HexFormat.of().formatHex(asdu.getBytes());
+        // A select sends nothing, so it does not matter how long it has waited for a paused gateway.
+        long deadlineMs = isSelect
+                ? arrival.readClockMs() + OperatingTimes.DELIVERY_WINDOW_MS
+                : executedCommands.findUnusedDeadlineMs(
+                        device, action, arrival.stationClockMs() + OperatingTimes.DELIVERY_WINDOW_MS);
         Operation operation = new Operation(
                 target.station().station(),
                 asdu,
@@ -131,9 +135,7 @@ final class SwitchCommands {
                         !isSelect,
                         permitId,
                         arrival.stationEpoch(),
-                        // A select sends nothing, so it does not matter how long it has waited for a paused gateway.
-                        (isSelect ? arrival.readClockMs() : arrival.stationClockMs())
-                                + OperatingTimes.DELIVERY_WINDOW_MS));
+                        deadlineMs));
         if (isSelect) {
             operation.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
         } else {
@@ -153,14 +155,10 @@ final class SwitchCommands {
         return true;
     }
 
-    /** Confirms the execute that caused {@code delivered}: it will run even if the leader's reply is lost. */
-    void acceptDelivery(FieldCommand delivered) {
+    /** Confirms the execute with {@code requestId}, if it is this connection's: it will run even if the leader's reply is lost. */
+    void acceptDelivery(String requestId) {
         for (Operation operation : operations) {
-            Request.ProxyCommand command = operation.command;
-            if (command.dispatch()
-                    && command.device().equals(delivered.device())
-                    && command.action() == delivered.action()
-                    && command.deadlineStationClockMs() == delivered.deadlineStationClockMs()) {
+            if (operation.command.requestId().equals(requestId)) {
                 confirmOperation(operation, true);
                 return;
             }
@@ -190,6 +188,10 @@ final class SwitchCommands {
         }
         PermitState state = result.permitState();
         if (state == null) {
+            // A rejection is not logged, so an earlier leader may have dispatched the request.
+            if (result.rejection() == null) {
+                executedCommands.removeCommand(operation.command);
+            }
             endOperation(operation);
         } else if (operation.command.dispatch()) {
             confirmOperation(operation, true);
