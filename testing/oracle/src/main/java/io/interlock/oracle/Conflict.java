@@ -90,7 +90,12 @@ final class Conflict {
             OracleReading position = retained.getReading(permit.device());
             boolean passesEveryHold =
                     network.isOpening(permit) && position.isUnknown() && position != OracleReading.IN_TRAVEL;
-            return !passesEveryHold && !(permit.isClose() && command.isClose());
+            return !passesEveryHold
+                    && !(permit.isClose() && command.isClose())
+                    && (phase == Phase.ISSUED
+                            || !network.isOpening(permit)
+                            || !network.isOpening(command)
+                            || violatesHoldAfterOpening());
         }
         if (!network.isConnecting(permit) || !OracleCode.STATE_RULES.contains(rule)) {
             return true;
@@ -101,6 +106,16 @@ final class Conflict {
         Oracle withoutLiveSensors = new Oracle(current.forgetLiveSensors());
         return OracleCode.STATE_RULES.stream()
                 .anyMatch(stateRule -> withoutLiveSensors.violatesRule(command, stateRule, current.listOutstanding()));
+    }
+
+    /** Returns whether a hold would refuse the permit's opening, on its retained readings, after the new opening. */
+    private boolean violatesHoldAfterOpening() {
+        OracleState opened = new OracleState(retained, network);
+        opened.readings.put(permit.device(), OracleReading.ACTIVE);
+        opened.readings.put(command.device(), OracleReading.INACTIVE);
+        opened.permits.removeIf(other -> List.of(permit.device(), command.device())
+                .contains(other.command().device()));
+        return new Oracle(opened).violatesRule(permit, OracleCode.TAGGED, opened.listOutstanding());
     }
 
     private boolean gainsViolation(OracleState state, OracleCode rule) {

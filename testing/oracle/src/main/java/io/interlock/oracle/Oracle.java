@@ -78,12 +78,13 @@ public final class Oracle {
     /** Returns the dispatched commands that could violate a hold on {@code node}, and so prevent it. */
     public List<TestCommand> findHoldViolators(String node) {
         OracleState held = new OracleState(state, network);
-        held.heldNodes.clear();
         held.heldNodes.add(node);
         return selectCommands(
                 state.permits,
                 permit -> permit.phase() != Phase.ISSUED
-                        && new Oracle(held).violatesRule(permit.command(), OracleCode.TAGGED, state.listOutstanding()));
+                        && existsWorld(
+                                getInitialValues(permit.command(), OracleCode.TAGGED, state.listOutstanding()),
+                                world -> new Transition(held, permit.command(), world).violatesHold(node)));
     }
 
     /** Returns the codes that would refuse closing an earthing switch at {@code node}. */
@@ -193,7 +194,7 @@ public final class Oracle {
     private boolean removesEarthOfHold(TestCommand opening, Map<String, Boolean> values) {
         Transition certain = new Transition(state, opening, point -> values.getOrDefault(point, false));
         List<String> nodes = state.heldNodes.stream()
-                .filter(node -> !certain.reachesAny(node, certain.before, network.sourceNodes))
+                .filter(node -> !certain.isHoldSupplied(node))
                 .toList();
         return holdsInAllWorlds(opening, values, transition -> nodes.stream().anyMatch(transition::separatesFromEarth));
     }

@@ -111,7 +111,7 @@ final class Transition {
     boolean violatesHold(String node) {
         if (!command.isClose()) {
             return separatesFromEarth(node)
-                    && (kind.isLoadBreaking() ? !reachesAny(node, before, network.sourceNodes) : isIsolated(node));
+                    && (kind.isLoadBreaking() ? !reachesSupply(node, before) : isIsolated(node));
         }
         if (kind == SwitchKind.EARTHING_SWITCH) {
             return false;
@@ -119,16 +119,35 @@ final class Transition {
         // A live sensor does not count as supply here, so induced voltage cannot defeat a hold.
         return holdsForEitherSide((near, far) -> reachesAny(far, before, List.of(node))
                         && isEnergized(near, before)
-                        && !reachesAny(far, before, network.sourceNodes)
+                        && !reachesSupply(far, before)
                         && !reachesAny(far, before, List.of(near)))
                 || (kind != SwitchKind.BREAKER
                         && reachesAny(node, network.closeBreakers(before), terminals)
                         && isIsolated(node));
     }
 
+    /** For an opening's own check, a source that is inseparable from {@code node} counts while an inseparable sensor is live. */
+    boolean isHoldSupplied(String node) {
+        List<String> inseparable = network.listNodes(node, World.ALL_OPEN, Scope.CONDUCTING);
+        Set<String> sources = new HashSet<>(network.sourceNodes);
+        if (inseparable.stream().noneMatch(this::hasLiveSensor)) {
+            inseparable.forEach(sources::remove);
+        }
+        return reachesAny(node, before, sources);
+    }
+
+    /** Returns whether {@code start} reaches a source that a switch can separate from every held node. */
+    private boolean reachesSupply(String start, World world) {
+        return network.reachesNode(
+                start,
+                world,
+                Scope.CONDUCTING,
+                node -> network.sourceNodes.contains(node) && !reachesAny(node, World.ALL_OPEN, state.heldNodes));
+    }
+
     private boolean isIsolated(String node) {
         World world = network.closeBreakers(before);
-        return !reachesAny(node, world, network.sourceNodes) && !reachesSeparableLoad(node, world);
+        return !reachesSupply(node, world) && !reachesSeparableLoad(node, world);
     }
 
     private Set<String> listEarths(String start, World world) {

@@ -83,8 +83,8 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
     /** A necessary condition, which costs far less than the search for a world. */
     private boolean mayUnearthHold(LocalColoring after) {
         return new Facts(state).listCarrierNodes(Feature.HOLD) == null
-                && !after.isSupplied(movement.node1())
-                && !after.isSupplied(movement.node2());
+                && (state.hasHeldSources()
+                        || (!after.isSupplied(movement.node1()) && !after.isSupplied(movement.node2())));
     }
 
     /** A sensor can matter only if a terminal may reach it without reaching a source. */

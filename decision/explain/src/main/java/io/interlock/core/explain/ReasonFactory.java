@@ -199,15 +199,18 @@ final class ReasonFactory {
                 .toList();
     }
 
-    /** All holds on the side of the violation are violated, unless it rests on the boundary load of particular ones. */
+    /** All holds on the side of the violation are violated, unless it rests on the boundary load or source of particular ones. */
     private IntSet listViolatedHolds(Solution.Witness witness, Facts facts, int maxCount) {
         WorldSet world = new WorldSet(facts).withValues(witness.activePoints(), true);
         PathFinder finder = state.getWorkspace().pathFinder();
         Atom hold = findPath(witness, Feature.HOLD).orElseThrow();
-        Optional<PathFinder.Result> load = findPath(witness, Feature.HELD_LOAD)
-                .map(atom -> finder.findPath(world, atom, Truth.TRUE, Long.MAX_VALUE));
-        Frame frame = load.isPresent() ? Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES) : hold.frame();
-        int start = load.map(PathFinder.Result::endNode).orElse(hold.start());
+        Optional<Integer> boundaryNode = witness.elements().isEmpty()
+                ? findPath(witness, Feature.HELD_LOAD)
+                        .map(atom -> finder.findPath(world, atom, Truth.TRUE, Long.MAX_VALUE)
+                                .endNode())
+                : Optional.of(witness.elements().getInt(0));
+        Frame frame = boundaryNode.isPresent() ? Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES) : hold.frame();
+        int start = boundaryNode.orElse(hold.start());
         IntSet nodes = new IntLinkedOpenHashSet();
         for (boolean isFound = true; isFound && nodes.size() < maxCount; ) {
             PathFinder.Result path = finder.findPath(

@@ -76,7 +76,7 @@ class BarrierTest {
                         .toIntArray())
                 .containsExactly(3);
         assertThat(deriveFromLoadPath(not(frame.reaches(1, Feature.SOURCE))).features())
-                .isEqualTo(Feature.SOURCE);
+                .isEqualTo(Feature.SOURCE | Feature.UNHELD_SOURCE);
         assertThat(deriveFromLoadPath(not(frame.reaches(3, Feature.SOURCE))).equals(Barrier.NONE))
                 .isTrue();
     }

@@ -3,6 +3,7 @@ package io.interlock.core.kernel;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,8 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.rules.HoldRule;
+import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
@@ -119,7 +122,8 @@ class ConflictCheckTest {
                 SwitchMovement.of(scenario.getModel(), Scenario.toCommand(openDevice("Q"), scenario.getModel()));
         ClaimChecker checker =
                 new ClaimChecker(claim -> List.of(), new Traversal(scenario.getModel(), new WorkMeter()));
-        Exposure zone = new Exposure(View.ISOLATION, SOURCE | UNHELD_LOAD, SOURCE | LOAD, Exposure.Extent.TERMINAL);
+        Exposure zone =
+                new Exposure(View.ISOLATION, UNHELD_SOURCE | UNHELD_LOAD, SOURCE | LOAD, Exposure.Extent.TERMINAL);
         IntList devices = new IntArrayList();
 
         assertThat(new ExposedRegions(command, new Facts(scenario.getState()), checker).addDevices(zone, devices))
@@ -271,6 +275,7 @@ class ConflictCheckTest {
                 Claim unmoved =
                         obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(new Facts(state)));
                 if (obligation.category().getCondition(movement.isClose(), movement.isOpening()) == Condition.ALWAYS
+                        && !passesHoldsAfterOpening(state, obligation, movement, unmoved.facts())
                         && conflicts.stream()
                                 .noneMatch(conflict -> obligation.permit().equals(conflict.permit())
                                         && conflict.rule() == unmoved.rule())) {
@@ -282,5 +287,19 @@ class ConflictCheckTest {
             }
         }
         return conflicts.size();
+    }
+
+    private static boolean passesHoldsAfterOpening(
+            TopologyState state, Obligation obligation, SwitchMovement movement, Facts retained) {
+        return obligation.category().rule() == ReasonCode.TAGGED
+                && obligation.permit().isDispatched()
+                && obligation.movement().isOpening()
+                && movement.isOpening()
+                && new ProofSearch(state.getWorkspace(), STEP_LIMIT)
+                                .solveFormula(
+                                        new HoldRule()
+                                                .defineViolation(obligation.movement(), RuleScope.of(state.getModel())),
+                                        retained.withStatus(movement.device(), 0))
+                        instanceof Solution.Proof;
     }
 }

@@ -28,6 +28,8 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
         PERMIT_PASSES,
         /** The permit does not violate the rule with the command outstanding too. */
         PERMIT_STILL_PASSES,
+        /** The dispatched opening passes the holds with the new opening completed. */
+        PASSES_AFTER_OPENING,
         /** The command does not violate the state rule with live sensors taken as unknown. */
         PASSES_WITHOUT_SENSORS,
         /** A fact about the surroundings of the command, which spares the proofs for many permits. */

@@ -7,6 +7,7 @@ import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.Claim.Kind;
@@ -18,6 +19,7 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -204,10 +206,29 @@ final class ConflictCheck {
         }
         Claim claim = unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
         boolean isSafe = claim.formula().isConstant(false)
+                || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || checker.isProven(claim);
         return isSafe ? null : claim;
+    }
+
+    /**
+     * Between two openings, a hold protects the dispatched one only if it would refuse that opening after the new one.
+     * Otherwise an unknown earth would keep a held section live.
+     */
+    private boolean passesHoldsAfterOpening(Obligation obligation, Facts retained) {
+        if (obligation.category().rule() != ReasonCode.TAGGED
+                || !movement.isOpening()
+                || !obligation.movement().isOpening()
+                || !obligation.permit().isDispatched()) {
+            return false;
+        }
+        Formula violation = Rules.getRule(ReasonCode.TAGGED)
+                .defineViolation(obligation.movement(), RuleScope.of(retained.getModel()));
+        Facts opened = retained.withStatus(movement.device(), Status.of(Reading.OPEN));
+        return checker.isProven(
+                new Claim(Kind.PASSES_AFTER_OPENING, ReasonCode.TAGGED, obligation.permit(), opened, violation));
     }
 
     private Facts addPermit(Facts view) {

@@ -4,6 +4,7 @@ import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.NONE;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.SOURCES;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 
 import io.interlock.core.kernel.Exposure.Extent;
@@ -160,8 +161,8 @@ final class ExposedRegions {
             return true;
         }
         // Each view in which a side must lack a source includes CONDUCTING, so one certain path serves them all.
-        Region unsupplied =
-                (exposure.lacking() & SOURCE) == 0 ? null : getSide(View.CONDUCTING, near, SOURCE, shortLimit);
+        int sources = exposure.lacking() & SOURCES;
+        Region unsupplied = sources == NONE ? null : getSide(View.CONDUCTING, near, sources, shortLimit);
         return (unsupplied != null && unsupplied.isBounded && unsupplied.nodes.isEmpty())
                 || addRegion(getSide(exposure.view(), near, exposure.lacking(), stepLimit), points);
     }

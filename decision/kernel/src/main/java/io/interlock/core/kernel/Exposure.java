@@ -17,6 +17,7 @@ import static io.interlock.core.kernel.network.Feature.NONE;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
@@ -121,7 +122,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
                                 new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | TRAVELING_DISCONNECTOR, Extent.TRAVELING),
                                 new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.TRAVELING),
                                 new Exposure(CONDUCTING, INFEED, INFEED, Extent.TRAVELING));
-            case TAGGED -> List.of(new Exposure(CONDUCTING, SOURCE, EARTH | HOLD));
+            case TAGGED -> List.of(new Exposure(CONDUCTING, UNHELD_SOURCE, EARTH | HOLD));
             default -> null;
         };
     }
@@ -131,10 +132,12 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
         boolean isOwnBypass = category.rule() != ReasonCode.DISCONNECTOR_IN_TRAVEL;
         Exposure bypass = new Exposure(SWITCHES_ONLY, NONE, NONE, isOwnBypass ? Extent.BOTH_SIDES : loaded);
-        Exposure supply = new Exposure(CONDUCTING, SOURCE, SOURCE);
+        // A side without any source also lacks an unheld one, so holds and disconnectors share this row.
+        Exposure supply = new Exposure(CONDUCTING, UNHELD_SOURCE, SOURCE);
         Exposure load = new Exposure(CONDUCTING, SOURCE | LOAD, VOLTAGE);
-        Exposure loop = new Exposure(CONDUCTING, SOURCE, category.isClose() ? VOLTAGE : EARTH, Extent.BOTH_SIDES);
-        Exposure zone = new Exposure(ISOLATION, SOURCE | UNHELD_LOAD, SOURCE | LOAD);
+        Exposure loop =
+                new Exposure(CONDUCTING, UNHELD_SOURCE, category.isClose() ? VOLTAGE : EARTH, Extent.BOTH_SIDES);
+        Exposure zone = new Exposure(ISOLATION, UNHELD_SOURCE | UNHELD_LOAD, SOURCE | LOAD);
         return switch (category.rule()) {
             case EARTH_BOUNDARY_LOAD, EARTH_ENERGIZED, VOLTAGE_PRESENT -> List.of();
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));

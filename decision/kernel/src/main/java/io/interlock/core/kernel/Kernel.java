@@ -1,13 +1,15 @@
 package io.interlock.core.kernel;
 
 import static io.interlock.core.api.ReasonCode.TAGGED;
-import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.NONE;
+import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.Claim.Kind;
+import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
@@ -23,6 +25,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -100,12 +103,16 @@ public final class Kernel {
     /** Returns one of the {@code commands} of any device that is not proven to respect a hold on the section of {@code node}, or null. */
     public @Nullable OutstandingCommand findHoldViolator(
             int node, IntFunction<List<OutstandingCommand>> commands, Prover prover) {
-        // Each clause of the rule needs a terminal that the held section reaches without certainly reaching a source.
+        // Each clause of the rule needs a terminal that the held section reaches without certainly reaching a supply.
         Facts facts = new Facts(state);
+        RuleScope scope = new RuleScope(model, IntSet.of(), node);
+        IntSet ownSources = scope.findBoundarySourceNodes(node);
         Set<OutstandingCommand> permits = new LinkedHashSet<>();
         for (Frame frame : List.of(Frame.CONDUCTING, Frame.CONDUCTING.withView(View.ISOLATION))) {
-            for (int end :
-                    requireNonNull(traversal.listRegion(facts, frame, node, new Barrier(SOURCE), Long.MAX_VALUE))) {
+            Atom supply = new Atom(frame, node, UNHELD_SOURCE, IdIndex.ABSENT, ownSources);
+            Barrier barrier =
+                    ownSources.isEmpty() ? new Barrier(UNHELD_SOURCE) : new Barrier(NONE, IntSet.of(), List.of(supply));
+            for (int end : requireNonNull(traversal.listRegion(facts, frame, node, barrier, Long.MAX_VALUE))) {
                 for (int index = 0; index < facts.getFeatureIndex().getPointCount(end); index++) {
                     permits.addAll(commands.apply(facts.getFeatureIndex().getPoint(end, index)));
                 }
@@ -113,9 +120,10 @@ public final class Kernel {
         }
         for (OutstandingCommand permit : permits) {
             SwitchMovement movement = SwitchMovement.of(model, permit.command());
-            Formula formula = Rules.getRule(TAGGED).defineViolation(movement, new RuleScope(model, IntSet.of(), node));
+            // The exception for unknown readings serves only a requested opening, not one that is under way.
+            Formula formula = Rules.getRule(TAGGED).defineEndangerment(movement, scope);
             Claim claim = new Claim(Kind.COMMAND_PASSES, TAGGED, permit, facts, formula);
-            if (!movement.mayOpenAnOpenDevice(facts) && !createChecker(prover).isProven(claim)) {
+            if (!createChecker(prover).isProven(claim)) {
                 return permit;
             }
         }

@@ -28,6 +28,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.search.ProofCodec;
+import io.interlock.core.prover.topology.SectionSet;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.PermitRecord;
@@ -127,10 +128,21 @@ public final class SafetyChecker {
                 .toList();
     }
 
-    /** Returns an affected section that has changed since the permit in {@code record} was issued, or {@link IdIndex#ABSENT}. */
+    /**
+     * Returns a section that has changed since the permit in {@code record} was issued, and that its command affected then
+     * or affects now; or {@link IdIndex#ABSENT}.
+     */
     int findChangedSection(PermitRecord record) {
         long issueVersion = record.permit().networkVersion();
-        return record.affectedSections().findFirst(section -> tables.grid().getSectionVersion(section) > issueVersion);
+        int section = findChangedSection(record.affectedSections(), issueVersion);
+        return section != IdIndex.ABSENT
+                ? section
+                : findChangedSection(
+                        evaluator.findAffectedSections(tables.permits().getCommand(record.permit())), issueVersion);
+    }
+
+    private int findChangedSection(SectionSet sections, long version) {
+        return sections.findFirst(section -> tables.grid().getSectionVersion(section) > version);
     }
 
     EncodedProof encodeProof(Verdict.Approval approval) {

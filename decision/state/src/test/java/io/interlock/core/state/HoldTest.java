@@ -113,6 +113,125 @@ class HoldTest {
                 .containsExactly(applied.id());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"travel", "silence"})
+    void rejectsAHoldWhileADispatchedOpeningWithAnUnknownPositionRemovesItsEarth(String cause) {
+        TestInterlock interlock = createLineBehindBreaker(Position.CLOSED);
+        Decision opening = interlock.requestAndDispatch("B", OPEN);
+        if (cause.equals("travel")) {
+            interlock.changePoint("B", PointValue.INTERMEDIATE);
+        } else {
+            interlock.advanceTime(3_000, "A");
+        }
+
+        assertRejected(Rejection.Kind.CONFLICT, opening.permitId(), () -> addHold(interlock, "held"));
+    }
+
+    @Test
+    void rejectsAHoldWhileAPendingCommandWithoutAPermitMayRemoveItsEarth() {
+        TestInterlock interlock = createLineBehindBreaker(Position.CLOSED);
+        interlock.advanceSilently(1);
+        interlock.sendReports("g1", interlock.createSnapshotReport("A", "B"));
+
+        assertRejected(Rejection.Kind.CONFLICT, "A command pending on", () -> addHold(interlock, "held"));
+    }
+
+    @Test
+    void acceptsAHoldWhileATravelingOpeningRemovesNoEarth() {
+        TestInterlock interlock = createLineBehindBreaker(Position.OPEN);
+        assertAccepted(interlock.requestAndDispatch("B", OPEN));
+        interlock.changePoint("B", PointValue.INTERMEDIATE);
+
+        assertThat(addHold(interlock, "held").warning()).isNull();
+    }
+
+    @Test
+    void protectsATieLineThatEndsInASource() {
+        TestInterlock interlock = createTieLine();
+        Tag hold = addHold(interlock, "tie");
+
+        Decision closing = interlock.requestAndDispatch("Q", CLOSE);
+        assertRefused(closing, ReasonCode.TAGGED);
+        assertThat(closing.reasons().getFirst().message()).contains(hold.id());
+        interlock.changePoint("Q", PointValue.CLOSED);
+        assertRefused(interlock.requestAndDispatch("B", CLOSE), ReasonCode.TAGGED);
+
+        interlock.submitRequest("carol", new Request.RemoveTag(null, hold.id()));
+        assertAccepted(interlock.requestAndDispatch("B", CLOSE));
+    }
+
+    @Test
+    void rejectsAHoldOnATieLineWhileADispatchedCloseMayEnergizeIt() {
+        TestInterlock interlock = createTieLine();
+        interlock.changePoint("Q", PointValue.CLOSED);
+        Decision closing = interlock.requestAndDispatch("B", CLOSE);
+
+        assertRejected(Rejection.Kind.CONFLICT, closing.permitId(), () -> addHold(interlock, "tie"));
+    }
+
+    @Test
+    void keepsTheEarthOfAHeldTieLineUnlessItsSensorIsLive() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addEarthingSwitch("E", "bay", Position.CLOSED)
+                .addBreaker("B", "bay", "tie", Position.CLOSED)
+                .addSensor("V", "tie")
+                .addLine("L", "tie", "boundary")
+                .addSource("X", "boundary")
+                .buildDefinition());
+        addHold(interlock, "tie");
+        assertRefused(interlock.requestAndDispatch("B", OPEN), ReasonCode.TAGGED);
+
+        interlock.changePoint("V", PointValue.LIVE);
+        assertAccepted(interlock.requestAndDispatch("B", OPEN));
+    }
+
+    /** G - bus -(B)- bay -(Q)- tie ==== boundary - X, with both sources in one external network. */
+    private static TestInterlock createTieLine() {
+        return new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus", "north")
+                .addBreaker("B", "bus", "bay", Position.OPEN)
+                .addDisconnector("Q", "bay", "tie", Position.OPEN)
+                .addLine("L", "tie", "boundary")
+                .addSource("X", "boundary", "north")
+                .buildDefinition());
+    }
+
+    /** G - bus -[B1]- held ==== far -[B2]- bay -(E), with E unknown. */
+    @Test
+    void opensTheSupplyOfAHeldLineDuringAnOpeningBesideAnUnknownEarth() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addBreaker("B1", "bus", "held", Position.CLOSED)
+                .selectStation("B")
+                .addBreaker("B2", "far", "bay", Position.CLOSED)
+                .addEarthingSwitch("E", "bay", Position.OPEN)
+                .addLine("L", "held", "far")
+                .buildDefinition());
+        addHold(interlock, "held");
+        interlock.changePoint("E", PointValue.INTERMEDIATE);
+        assertAccepted(interlock.requestAndDispatch("B2", OPEN));
+        interlock.advanceTime(3_000, "B");
+
+        assertAccepted(interlock.requestAndDispatch("B1", OPEN));
+    }
+
+    /** held =[B1]=[B2]= bay ==== far -[E], with E in station B. */
+    @Test
+    void refusesTheSecondOfTwoParallelOpeningsThatRemoveARetainedEarth() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addBreaker("B1", "held", "bay", Position.CLOSED)
+                .addBreaker("B2", "held", "bay", Position.CLOSED)
+                .selectStation("B")
+                .addEarthingSwitch("E", "far", Position.CLOSED)
+                .addLine("L", "bay", "far")
+                .buildDefinition());
+        addHold(interlock, "held");
+        assertAccepted(interlock.requestAndDispatch("B1", OPEN));
+        interlock.advanceTime(3_000, "B");
+
+        assertRefused(interlock.requestAndDispatch("B2", OPEN), ReasonCode.PERMIT_CONFLICT);
+    }
+
     /** (E)- bay -[B]- held ==== remote -/Q/- G, with Q open in station B. */
     private static TestInterlock createLineBehindBreaker(Position earthPosition) {
         return new TestInterlock(new TestNetworkBuilder()

@@ -24,6 +24,8 @@ import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import org.junit.jupiter.api.Test;
 
 class IssuedPermitTest {
@@ -141,5 +143,28 @@ class IssuedPermitTest {
         assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
         assertThat(result.loadsLost()).containsExactly("D1");
         assertThat(interlock.getState().createSnapshot()).isEqualTo(before);
+    }
+
+    /** G - bus -(B)- bay -[Q]- end ==== far -[R]- remote -[U]- bus, with a sensor at the end. */
+    @Test
+    void refusesADispatchThatWouldEnergizeALineThatTrippedAfterThePermit() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addBreaker("B", "bus", "bay", Position.OPEN)
+                .addDisconnector("Q", "bay", "end", Position.CLOSED)
+                .addSensor("V", "end")
+                .addLine("L", "end", "far")
+                .addBreaker("R", "far", "remote", Position.CLOSED)
+                .addDisconnector("U", "remote", "bus", Position.CLOSED)
+                .buildDefinition());
+        interlock.changePoint("V", PointValue.LIVE);
+        Decision permit = interlock.requestPermit("alice", "B", CLOSE);
+        assertAccepted(permit);
+
+        interlock.changePoint("R", PointValue.OPEN);
+        interlock.changePoint("V", PointValue.DEAD);
+
+        assertRefused(interlock.dispatchPermit(permit), ReasonCode.SECTION_CHANGED);
+        assertThat(interlock.getFieldCommands()).isEmpty();
     }
 }

@@ -15,12 +15,17 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TagTest {
@@ -145,5 +150,36 @@ class TagTest {
     private Tag recordAppliedTag(TagKind kind) {
         return (Tag) interlock.submitRequest(
                 "alice", new Request.AddTag(null, kind, null, null, "SPUR", "crew on site", true, null));
+    }
+
+    /** a ==== b -(B)- bus - G. Only the open breaker separates the line from the source. */
+    @Test
+    void judgesAPortableEarthByTheStrictestModeOfItsSection() {
+        Map<ReasonCode, RuleMode> unchecked = Map.of(ReasonCode.EARTH_NOT_ISOLATED, RuleMode.DO_NOT_CHECK);
+        Map<ReasonCode, RuleMode> locked = Map.of(ReasonCode.EARTH_NOT_ISOLATED, RuleMode.LOCKED);
+        for (RuleModes modes : List.of(
+                new RuleModes(Map.of(), Map.of("A", unchecked), Map.of()),
+                new RuleModes(Map.of(), Map.of("B", unchecked), Map.of()),
+                new RuleModes(unchecked, Map.of(), Map.of("E", locked)))) {
+            assertRejected(Rejection.Kind.CONFLICT, "cannot be added", () -> earthLineBehindBreaker(modes));
+        }
+
+        assertThat(earthLineBehindBreaker(RuleModes.of(unchecked)).warning()).isNull();
+    }
+
+    private static Tag earthLineBehindBreaker(RuleModes modes) {
+        TestInterlock cluster = new TestInterlock(
+                new TestNetworkBuilder()
+                        .addSensor("V", "a")
+                        .selectStation("B")
+                        .addEarthingSwitch("E", "b", Position.OPEN)
+                        .addBreaker("B", "b", "bus", Position.OPEN)
+                        .addSource("G", "bus")
+                        .addLine("L", "a", "b")
+                        .buildDefinition(),
+                modes);
+        cluster.connectStations();
+        return (Tag) cluster.submitRequest(
+                "carol", new Request.AddTag(null, TagKind.PORTABLE_EARTH, null, null, "L", "tower 4"));
     }
 }

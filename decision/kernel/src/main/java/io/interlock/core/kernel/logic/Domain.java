@@ -1,7 +1,5 @@
 package io.interlock.core.kernel.logic;
 
-import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
-
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of held loads or the disconnectors, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
+ * The nodes of held loads or sources, or the disconnectors, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
  * without passing a node that certainly reaches one of {@code barrierFeatures}. It omits switches that the frame fixes.
  */
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
@@ -26,7 +24,7 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         WorldSet worlds = new WorldSet(facts);
         IntSet elements = new IntLinkedOpenHashSet(0);
         nodes.forEach(node -> {
-            if (feature == HELD_LOAD && facts.hasTagFeature(node, HELD_LOAD)) {
+            if (facts.hasTagFeature(node, feature)) {
                 elements.add(node);
             }
             for (int index = 0; index < facts.getFeatureIndex().getPointCount(node); index++) {

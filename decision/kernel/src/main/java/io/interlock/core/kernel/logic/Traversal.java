@@ -1,6 +1,6 @@
 package io.interlock.core.kernel.logic;
 
-import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.SOURCES;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.kernel.network.Facts;
@@ -100,7 +100,7 @@ public final class Traversal {
                 isBlocked = barrierNodes.indexOf(node) >= 0
                         || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
                         || worlds.isAnyTarget(frame, node, barrier.partialAtoms())
-                        || !expandNode(worlds, frame, index, componentIndex, (barrier.features() & SOURCE) != 0);
+                        || !expandNode(worlds, frame, index, componentIndex, (barrier.features() & SOURCES) != 0);
                 if (isBlocked) {
                     // One path to the barrier blocks a component, whatever its other switches do.
                     recorder.discardReads(readCount, nodeReadCount, requirement -> true);

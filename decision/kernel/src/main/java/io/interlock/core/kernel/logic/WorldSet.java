@@ -2,11 +2,14 @@ package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.HELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 
 import io.interlock.core.kernel.network.Facts;
@@ -120,7 +123,8 @@ public final class WorldSet {
     /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */
     public boolean hasFeature(Frame frame, int node, int features, Truth bound) {
         return (featureIndex.getFixedFeatures(node) & features) != 0
-                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | UNHELD_LOAD)) & features) != 0
+                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | UNHELD_LOAD | UNHELD_SOURCE)) & features)
+                                != 0
                         && hasVariableFeature(frame, node, features, bound));
     }
 
@@ -135,6 +139,11 @@ public final class WorldSet {
         if ((features & UNHELD_LOAD) != 0
                 && (featureIndex.getFixedFeatures(node) & LOAD) != 0
                 && !facts.hasTagFeature(node, HELD_LOAD)) {
+            return true;
+        }
+        if ((features & UNHELD_SOURCE) != 0
+                && (featureIndex.getFixedFeatures(node) & SOURCE) != 0
+                && !facts.hasTagFeature(node, HELD_SOURCE)) {
             return true;
         }
         // The certain graph lacks a portable earth that is only about to be applied.

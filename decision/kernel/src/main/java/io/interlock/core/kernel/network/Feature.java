@@ -15,7 +15,9 @@ public final class Feature {
     /** A {@link #LOAD} that no switch can separate from a held section. */
     public static final int HELD_LOAD = 1 << 3;
 
-    public static final int UNHELD_LOAD = 1 << 4;
+    /** A {@link #SOURCE} that no switch can separate from a held section. It may be switched off outside the model. */
+    public static final int HELD_SOURCE = 1 << 4;
+
     public static final int SOURCE = 1 << 5;
     public static final int LOAD = 1 << 6;
 
@@ -36,8 +38,14 @@ public final class Feature {
     /** A {@link #LIVE_SENSOR} that reads LIVE. */
     public static final int REPORTED_LIVE_SENSOR = 1 << 12;
 
+    public static final int UNHELD_LOAD = 1 << 13;
+    public static final int UNHELD_SOURCE = 1 << 14;
+
+    /** The features whose searches prefer the edges that lead toward a source. */
+    public static final int SOURCES = SOURCE | UNHELD_SOURCE;
+
     /** The features that a hold or a portable earth gives a node. */
-    public static final int TAGS = EARTH | REPORTED_EARTH | HOLD | HELD_LOAD;
+    public static final int TAGS = EARTH | REPORTED_EARTH | HOLD | HELD_LOAD | HELD_SOURCE;
 
     public static final int VOLTAGE = SOURCE | LIVE_SENSOR;
 
@@ -51,6 +59,7 @@ public final class Feature {
         return features
                 | ((features & EARTH) == 0 ? NONE : REPORTED_EARTH)
                 | ((features & LIVE_SENSOR) == 0 ? NONE : REPORTED_LIVE_SENSOR)
-                | ((features & LOAD) == 0 ? NONE : UNHELD_LOAD);
+                | ((features & LOAD) == 0 ? NONE : UNHELD_LOAD)
+                | ((features & SOURCE) == 0 ? NONE : UNHELD_SOURCE);
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.core.kernel.network;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.HELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
@@ -41,6 +42,7 @@ public class NetworkState {
     private final RetainedReadings retainedReadings;
     private final BitSet outOfServiceSensors = new BitSet();
     private final BitSet taggedDevices = new BitSet();
+    private final BitSet heldSourceNodes = new BitSet();
     private final IntSet travelingDevices = new IntOpenHashSet();
 
     /** The earthing switches that read CLOSED, now or in any retained readings. */
@@ -74,6 +76,7 @@ public class NetworkState {
         statuses = original.statuses.clone();
         outOfServiceSensors.or(original.outOfServiceSensors);
         taggedDevices.or(original.taggedDevices);
+        heldSourceNodes.or(original.heldSourceNodes);
         travelingDevices.addAll(original.travelingDevices);
         outstandingByDevice.putAll(original.outstandingByDevice);
         portableEarthsByNode.putAll(original.portableEarthsByNode);
@@ -161,9 +164,23 @@ public class NetworkState {
         setTagFeatures(getNodeKey(firstNode), HOLD, !holds.isEmpty());
         IntSet nodes = InseparableNodes.findAround(model, firstNode);
         boolean isHeld = nodes.intStream().anyMatch(node -> holdsBySection.containsKey(model.getNodeSection(node)));
-        nodes.forEach(node -> setTagFeatures(
-                getNodeKey(node), HELD_LOAD, isHeld && !model.getNodeLoads(node).isEmpty()));
+        nodes.forEach(node -> {
+            setTagFeatures(
+                    getNodeKey(node),
+                    HELD_LOAD,
+                    isHeld && !model.getNodeLoads(node).isEmpty());
+            setTagFeatures(
+                    getNodeKey(node),
+                    HELD_SOURCE,
+                    isHeld && !model.getNodeSources(node).isEmpty());
+            heldSourceNodes.set(node, (statuses[getNodeKey(node)] & HELD_SOURCE) != 0);
+        });
         setTagFeatures(getGridKey(), HOLD, !holdsBySection.isEmpty());
+    }
+
+    /** Returns whether any node has the feature {@link Feature#HELD_SOURCE}. */
+    public final boolean hasHeldSources() {
+        return !heldSourceNodes.isEmpty();
     }
 
     /** Returns whether {@code device} has a do-not-operate tag. */

@@ -5,10 +5,13 @@ import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.HELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.HOLD;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
@@ -18,19 +21,30 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * A hold protects a crew. It is violated if a close joins the held section, which no modeled source reaches, to a
  * separate, energized side; or the section is isolated, and a switch other than a breaker closes at its zone; or the
  * section is isolated, and opening a disconnector or earthing switch separates it from a closed earth; or no modeled
  * source reaches the section, and opening a load-breaking device separates it from a closed earth.
+ *
+ * <p>A source that no switch can separate from any held section does not count, because a tie line or a generator may be
+ * switched off outside the model.
  */
 public record HoldRule() implements Rule {
     /** An opening must separate them for every value of the unknown readings, and only a certain source excuses it. */
     @Override
     public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (movement.isOpening()) {
-            return separatesEarth(movement, scope, Mode.UNKNOWN_INACTIVE, Mode.UNKNOWN_ACTIVE);
+            Frame certain = movement.getFrameAfter().withMode(Mode.UNKNOWN_INACTIVE);
+            return separatesEarth(
+                    movement,
+                    scope,
+                    certain,
+                    Mode.UNKNOWN_ACTIVE,
+                    (near, far) -> Formula.defer(
+                            () -> allOf(not(certain.reaches(far, SOURCE)), lacksLiveSource(certain, near, scope))));
         }
         if (!movement.isClose()) {
             return removesEarth(movement, scope);
@@ -44,7 +58,7 @@ public record HoldRule() implements Rule {
         Formula energizesHold = movement.matchEitherSide((near, far) -> allOf(
                 reachesHold(before, far, scope),
                 before.reaches(near, VOLTAGE),
-                not(before.reaches(far, SOURCE)),
+                not(reachesSupply(before, far, scope)),
                 not(before.connects(near, far))));
         return movement.kind() == SwitchKind.BREAKER
                 ? energizesHold
@@ -56,19 +70,47 @@ public record HoldRule() implements Rule {
     @Override
     public Formula defineEndangerment(SwitchMovement movement, RuleScope scope) {
         return movement.isOpening()
-                ? separatesEarth(movement, scope, Mode.WORLD, Mode.WORLD)
+                ? separatesEarth(movement, scope, movement.getFrameAfter(), Mode.WORLD, (near, far) -> Formula.of(true))
                 : defineViolation(movement, scope);
     }
 
-    /** The paths to the hold and the earth exist in mode {@code lower}, and none between them in {@code upper}. */
-    private static Formula separatesEarth(SwitchMovement opening, RuleScope scope, Mode lower, Mode upper) {
-        Frame after = opening.getFrameAfter().withMode(lower);
+    /**
+     * The paths to the hold and the earth exist in {@code after}, and none between them in mode {@code upper}. The
+     * terminals on the sides of the hold and the earth, in that order, satisfy {@code condition}.
+     */
+    private static Formula separatesEarth(
+            SwitchMovement opening, RuleScope scope, Frame after, Mode upper, SwitchMovement.SidedFormula condition) {
         return allOf(
-                not(after.reaches(opening.node1(), SOURCE)),
-                not(after.reaches(opening.node2(), SOURCE)),
-                opening.matchEitherSide(
-                        (near, far) -> allOf(reachesHold(after, near, scope), after.reaches(far, EARTH))),
+                not(reachesSupply(after, opening.node1(), scope)),
+                not(reachesSupply(after, opening.node2(), scope)),
+                opening.matchEitherSide((near, far) -> allOf(
+                        reachesHold(after, near, scope),
+                        after.reaches(far, EARTH),
+                        condition.createFormula(near, far))),
                 not(after.withMode(upper).connects(opening.node1(), opening.node2())));
+    }
+
+    /** {@code node} reaches no source, or only those of one held section that has no inseparable live sensor. */
+    private static Formula lacksLiveSource(Frame frame, int node, RuleScope scope) {
+        return anyOf(
+                not(frame.reaches(node, SOURCE)),
+                frame.exists(
+                        node,
+                        HELD_SOURCE,
+                        UNHELD_SOURCE,
+                        source -> allOf(
+                                frame.connects(node, source),
+                                not(frame.withView(View.WITHOUT_SWITCHES).reaches(source, LIVE_SENSOR)),
+                                not(frame.reachesExcept(node, SOURCE, scope.findBoundarySourceNodes(source))))));
+    }
+
+    /** {@code node} reaches a source that a switch can separate from every held section. */
+    private static Formula reachesSupply(Frame frame, int node, RuleScope scope) {
+        IntSet ignoredNodes =
+                scope.heldNode() == IdIndex.ABSENT ? IntSet.of() : scope.findBoundarySourceNodes(scope.heldNode());
+        return ignoredNodes.isEmpty()
+                ? frame.reaches(node, UNHELD_SOURCE)
+                : frame.reachesExcept(node, UNHELD_SOURCE, ignoredNodes);
     }
 
     private static Formula removesEarth(SwitchMovement movement, RuleScope scope) {
@@ -88,13 +130,13 @@ public record HoldRule() implements Rule {
             return allOf(
                     frame.connects(node, scope.heldNode()),
                     not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(scope.heldNode()))),
-                    not(zone.reaches(node, SOURCE)));
+                    not(reachesSupply(zone, node, scope)));
         }
         // No switch separates two held loads of the zone. The shortcut needs the path to one that is required below.
         Formula hasOneLoadGroup = zone.forAll(
                 node,
                 HELD_LOAD,
-                SOURCE | UNHELD_LOAD,
+                UNHELD_SOURCE | UNHELD_LOAD,
                 held -> anyOf(
                         not(zone.connects(node, held)),
                         Formula.withShortcut(
@@ -102,7 +144,7 @@ public record HoldRule() implements Rule {
                                 not(zone.reachesExcept(node, HELD_LOAD, scope.findBoundaryLoadNodes(held))))));
         return allOf(
                 frame.reaches(node, HOLD),
-                not(zone.reaches(node, SOURCE | UNHELD_LOAD)),
+                not(zone.reaches(node, UNHELD_SOURCE | UNHELD_LOAD)),
                 anyOf(not(zone.reaches(node, LOAD)), allOf(frame.reaches(node, HELD_LOAD), hasOneLoadGroup)));
     }
 

@@ -22,4 +22,11 @@ public record RuleScope(GridModel model, IntSet waivedElements, int heldNode) {
         nodes.removeIf(member -> model.getNodeLoads(member).isEmpty());
         return nodes;
     }
+
+    /** Returns the nodes with a source that no switch can separate from {@code node}. */
+    public IntSet findBoundarySourceNodes(int node) {
+        IntSet nodes = InseparableNodes.findAround(model, node);
+        nodes.removeIf(member -> model.getNodeSources(member).isEmpty());
+        return nodes;
+    }
 }

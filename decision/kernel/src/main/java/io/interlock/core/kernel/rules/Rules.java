@@ -9,8 +9,11 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 
 /** The {@link Rule} and the mode of each reason code. */
 public final class Rules {
@@ -43,10 +46,22 @@ public final class Rules {
         return rule == ReasonCode.LOAD_INTERRUPTION ? model.getNodeCustomers(node) : model.getNodeLoads(node);
     }
 
-    /** A portable earth has the modes of its station. */
     public static RuleMode getMode(RuleModes modes, ReasonCode code, GridModel model, SwitchMovement movement) {
         return movement.device() == IdIndex.ABSENT
-                ? modes.getStationMode(code, model, model.getNodeStation(movement.node1()))
+                ? getSectionMode(modes, code, model, model.getNodeSection(movement.node1()))
                 : modes.getMode(code, model, movement.device());
+    }
+
+    /** A portable earth earths all of {@code section}, so it has the strictest mode of its stations and earthing switches. */
+    private static RuleMode getSectionMode(RuleModes modes, ReasonCode code, GridModel model, int section) {
+        Set<RuleMode> sectionModes = EnumSet.noneOf(RuleMode.class);
+        model.getSectionNodes(section).forEach(node -> {
+            sectionModes.add(modes.getStationMode(code, model, model.getNodeStation(node)));
+            model.getShuntPoints(node)
+                    .intStream()
+                    .filter(model::isSwitch)
+                    .forEach(earth -> sectionModes.add(modes.getMode(code, model, earth)));
+        });
+        return Collections.max(sectionModes);
     }
 }

@@ -73,7 +73,7 @@ final class BarrierFilter implements IntPredicate {
 
     /** Collects nodes that {@code start} certainly reaches, until one shows that all of them are blocked. */
     private boolean examineComponent(int start) {
-        boolean isGuided = (barrierAtom.features() & Feature.SOURCE) != 0;
+        boolean isGuided = (barrierAtom.features() & Feature.SOURCES) != 0;
         component.truncateTo(0);
         component.addWord(start);
         preferredIndices.truncateTo(0);

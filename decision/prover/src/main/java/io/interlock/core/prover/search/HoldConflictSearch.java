@@ -1,6 +1,6 @@
 package io.interlock.core.prover.search;
 
-import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Claim;
@@ -90,7 +90,7 @@ final class HoldConflictSearch {
                         bounds.getWorlds(),
                         command.getFrameAfter(),
                         permitted.getTerminals(),
-                        new Barrier(SOURCE),
+                        new Barrier(UNHELD_SOURCE),
                         MIN_REGION_STEPS,
                         nodes::add)) {
             workspace.holdViolations.putWorld(permit, IntList.of());

@@ -50,7 +50,7 @@ final class PathSearch {
     /** Continues until the search ends, or its sides have together visited {@code visitLimit} nodes. */
     Outcome advanceTo(long visitLimit) {
 
-        boolean isGuided = (atom.features() & Feature.SOURCE) != 0;
+        boolean isGuided = (atom.features() & Feature.SOURCES) != 0;
         while (outcome == Outcome.LIMIT_REACHED && !findEnd()) {
             Exploration other = backward;
             if (forward.isExhausted()

@@ -149,7 +149,7 @@ final class RegionSearch {
             return false;
         }
         int preferredIndex = IdIndex.ABSENT;
-        boolean isGuided = (barrierAtom.features() & Feature.SOURCE) != 0;
+        boolean isGuided = (barrierAtom.features() & Feature.SOURCES) != 0;
         int endEdge = adjacency.getFirstEdge(node + 1);
         for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
             int neighbor = adjacency.getTarget(edge);
