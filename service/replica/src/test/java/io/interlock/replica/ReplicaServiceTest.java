@@ -97,6 +97,22 @@ class ReplicaServiceTest {
     }
 
     @Test
+    void raisesAClearedAlarmOnlyWhenTheReplicaIsLostAgain() {
+        follower.cutPower();
+        world.runFor(SECONDS.toNanos(7));
+        Request clearing = new Request.ClearAlarm(null, listAlarms().getFirst().id(), "planned work", null);
+        Stream.of("alice", "bob").forEach(user -> group.awaitResult(submitRequest(leader, user, clearing)));
+        world.runFor(SECONDS.toNanos(7));
+        assertThat(listAlarms()).isEmpty();
+
+        follower.start();
+        world.runFor(SECONDS.toNanos(3));
+        follower.cutPower();
+        world.runFor(SECONDS.toNanos(7));
+        assertThat(listAlarms()).map(Alarm::state).containsExactly(Alarm.State.ACTIVE);
+    }
+
+    @Test
     void raisesAnAlarmWhileAReplicaIsLost() {
         world.runFor(SECONDS.toNanos(7));
         assertThat(listAlarms()).isEmpty();

@@ -18,6 +18,7 @@ final class Energizations {
     private final BitSet certainWithLiveSensor = new BitSet();
     private final BitSet certainWithDeadSensor = new BitSet();
     private final BitSet possibleWithSource = new BitSet();
+    private final BitSet possibleWithPossiblyLiveSensor = new BitSet();
 
     Energizations(TopologyState topology) {
         GridModel model = topology.getModel();
@@ -30,6 +31,9 @@ final class Energizations {
         }
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             Reading reading = topology.getReading(sensor);
+            if (reading != Reading.DEAD && !topology.isOutOfService(sensor)) {
+                possibleWithPossiblyLiveSensor.set(possible.getLabel(model.getNode1(sensor)));
+            }
             if (!reading.isUnknown() && !topology.isOutOfService(sensor)) {
                 (reading == Reading.LIVE ? certainWithLiveSensor : certainWithDeadSensor)
                         .set(certain.getLabel(model.getNode1(sensor)));
@@ -48,6 +52,13 @@ final class Energizations {
     /** Returns whether {@code node} certainly reaches a source or a live sensor. */
     boolean isLive(int node) {
         return reachesSource(node) || certainWithLiveSensor.get(certain.getLabel(node));
+    }
+
+    /** As {@link #isDead}, but false if an unknown reading could hide a back-feed. */
+    boolean isProvenDead(int node) {
+        return isDead(node)
+                && (!possibleWithPossiblyLiveSensor.get(possible.getLabel(node))
+                        || certainWithDeadSensor.get(certain.getLabel(node)));
     }
 
     /** Returns whether {@code node} is not live, and either cannot reach a source or certainly reaches a dead sensor. */

@@ -20,6 +20,7 @@ import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.telemetry.FieldCommand;
@@ -27,6 +28,7 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.order.OrderPoller;
 import io.interlock.core.state.order.OrderTable;
 import io.interlock.core.state.order.OrderTracker;
@@ -172,7 +174,15 @@ final class EntryApplier {
             case RuleOverride override -> applyOverride(override);
             case SwitchingOrder order
             when arePositionsPolled() -> new OrderPoller(state, transaction).applyReply(order);
-            case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
+            case Tag tag -> {
+                state.getTables().tags().applyTag(tag, transaction);
+                if (state.formatLevel >= StationFindings.BASELINE_LEVEL
+                        && request instanceof Request.AddTag
+                        && tag.kind() == TagKind.HOLD
+                        && tag.liveWarning() == null) {
+                    state.getSupervision().addDeadHold(tag);
+                }
+            }
             case Alarm alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction);
             case AlarmList list ->
                 list.alarms()

@@ -35,22 +35,28 @@ public final class GridScanner {
 
     private final OnDelay contradictionDelay = new OnDelay();
     private final LinkScanner links = new LinkScanner();
+    private final Map<String, List<String>> scannedDeadHoldsByStation = new HashMap<>();
+    private String scannedModelHash = "";
 
     /** Returns what changed since the findings in {@code state}, or null. */
     public EntryContent.@Nullable Findings scanGrid(InterlockState state) {
         contradictionDelay.startScan();
+        scannedModelHash = state.getEncodedModel().hash();
+        scannedDeadHoldsByStation.clear();
         Scan scan = new Scan(state);
         LinkScanner.Scan linkScan = links.startScan(state, scan.alarms);
         List<StationFindings> changed = new ArrayList<>();
         for (ModelDefinition.Station station : state.getModel().getDefinition().stations()) {
             StationFindings previous = state.getSupervision().getFindings(station.id());
+            scannedDeadHoldsByStation.put(station.id(), previous.deadHolds());
             StationFindings current = new StationFindings(
                     station.id(),
                     scan.scanLoads(previous),
                     scan.scanHolds(previous),
                     scan.scanEarths(previous),
                     scan.scanSensors(previous),
-                    scan.hasLifeCycle ? linkScan.scanStation(previous) : List.of());
+                    scan.hasLifeCycle ? linkScan.scanStation(previous) : List.of(),
+                    scan.hasLifeCycle ? linkScan.scanFreshness(previous) : List.of());
             scan.scanRemovedBreakers(station.id());
             if (!current.equals(previous)) {
                 changed.add(current);
@@ -69,6 +75,27 @@ public final class GridScanner {
         return changed.isEmpty() && scan.alarms.isEmpty() && settled.isEmpty()
                 ? null
                 : new EntryContent.Findings(changed, scan.alarms, settled);
+    }
+
+    /**
+     * Returns the last scan's {@code findings} for the later {@code state}, with the baselines that other entries have stored
+     * since. Returns null if the model has changed.
+     */
+    public EntryContent.@Nullable Findings rebaseFindings(EntryContent.Findings findings, InterlockState state) {
+        if (!state.getEncodedModel().hash().equals(scannedModelHash)) {
+            return null;
+        }
+        List<StationFindings> stations = new ArrayList<>();
+        for (StationFindings found : findings.stations()) {
+            StationFindings stored = state.getSupervision().getFindings(found.station());
+            stations.add(
+                    found.station().equals(Alarm.NO_STATION)
+                            ? found.withLostIds(stored.lostIds())
+                            : found.withAddedDeadHolds(subtractIds(
+                                    stored.deadHolds(),
+                                    scannedDeadHoldsByStation.getOrDefault(found.station(), List.of()))));
+        }
+        return new EntryContent.Findings(stations, findings.alarms(), findings.settledSwitches());
     }
 
     private static List<String> subtractIds(List<String> ids, List<String> removed) {
@@ -134,7 +161,12 @@ public final class GridScanner {
             for (Tag hold : listTags(previous, TagKind.HOLD)) {
                 int node = state.findTagTarget(hold);
                 boolean wasDead = previouslyDead.contains(hold.id());
-                (grid.isDead(node) || (wasDead && !grid.isLive(node)) ? dead : notDead).add(hold.id());
+                if (grid.isDead(node) || (wasDead && !grid.isLive(node))) {
+                    dead.add(hold.id());
+                }
+                if (!grid.isProvenDead(node)) {
+                    notDead.add(hold.id());
+                }
                 if (wasDead && grid.isLive(node)) {
                     energized.add(hold);
                 }
@@ -170,7 +202,7 @@ public final class GridScanner {
                     Reading reading = topology.getReading(point);
                     int node = model.getNode1(point);
                     if (previouslyLive.contains(id)
-                            ? reading != Reading.OPEN && !grid.isDead(node)
+                            ? reading != Reading.OPEN && !grid.isProvenDead(node)
                             : reading == Reading.CLOSED && grid.isLive(node)) {
                         switches.add(id);
                     }
@@ -178,7 +210,7 @@ public final class GridScanner {
             }
             List<String> tags = listTags(previous, TagKind.PORTABLE_EARTH).stream()
                     .filter(tag -> previouslyLive.contains(tag.id())
-                            ? !grid.isDead(state.findTagTarget(tag))
+                            ? !grid.isProvenDead(state.findTagTarget(tag))
                             : grid.isLive(state.findTagTarget(tag)))
                     .map(Tag::id)
                     .toList();

@@ -27,7 +27,7 @@ final class LinkScanner {
         return new Scan(state, alarms);
     }
 
-    /** Each method returns the next {@link StationFindings#gateways}. */
+    /** Each method returns the next value of a list in {@link StationFindings}. */
     final class Scan {
         private final InterlockState state;
         private final List<AlarmChange> alarms;
@@ -41,7 +41,7 @@ final class LinkScanner {
 
         List<String> scanStation(StationFindings previous) {
             StationLink link = state.getStationLink(state.requireStation(previous.station()));
-            scanFreshness(link);
+
             boolean isRedundant = link.gateways().size() >= REDUNDANT_LINK_COUNT;
             withdrawGateways(
                     AlarmCode.LINK_DEGRADED,
@@ -87,13 +87,18 @@ final class LinkScanner {
             return List.copyOf(current);
         }
 
-        private void scanFreshness(StationLink link) {
+        List<String> scanFreshness(StationFindings previous) {
+            StationLink link = state.getStationLink(state.requireStation(previous.station()));
             boolean isRaised = state.findAlarm(AlarmCode.LINK_LOST, link.station()) != null;
             if (link.status() == StationLink.Status.FRESH) {
                 if (isRaised) {
                     alarms.add(AlarmChange.createWithdrawal(AlarmCode.LINK_LOST, link.station(), List.of(), List.of()));
                 }
-            } else if (link.status() != StationLink.Status.NEVER_REPORTED
+                return List.of();
+            }
+            // An alarm that operators have cleared stays so until the station has been fresh.
+            isRaised |= !previous.lostIds().isEmpty();
+            if (link.status() != StationLink.Status.NEVER_REPORTED
                     && stationDelay.reportCondition(link.station(), state.getLogTimeMs())
                     && !isRaised) {
                 String cause = link.gateways().isEmpty()
@@ -105,7 +110,11 @@ final class LinkScanner {
                         List.of(),
                         List.of(),
                         cause + ", so all its readings are unknown."));
+                isRaised = true;
             }
+            return isRaised && state.getFormatLevel() >= StationFindings.BASELINE_LEVEL
+                    ? List.of(link.station())
+                    : List.of();
         }
 
         private String getStationName(StationLink link) {

@@ -6,6 +6,8 @@ import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.StationFindings;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replica.sequencer.Sequencer;
@@ -55,8 +57,14 @@ public final class MemberMonitor {
             sequencer.submitAlarmChange(
                     AlarmChange.createWithdrawal(AlarmCode.REPLICA_LOST, Alarm.NO_STATION, List.of(), returnedIds));
         }
+        // The stored ids keep an alarm that operators have cleared from returning.
+        StationFindings stored = state.getSupervision().getFindings(Alarm.NO_STATION);
+        List<String> lostIds = silentIds.stream()
+                .filter(id -> raisedIds.contains(id) || stored.lostIds().contains(id))
+                .toList();
         // Followers send messages only to the leader, so silence before this term proves nothing.
-        if (sinceNs - termStartNs >= 0 && !raisedIds.containsAll(silentIds)) {
+        if (sinceNs - termStartNs >= 0 && !lostIds.equals(silentIds)) {
+            lostIds = silentIds;
             sequencer.submitAlarmChange(AlarmChange.createRaise(
                     AlarmCode.REPLICA_LOST,
                     Alarm.NO_STATION,
@@ -64,6 +72,10 @@ public final class MemberMonitor {
                     silentIds,
                     "%d of %d replicas do not respond. Without a majority, the service refuses every command."
                             .formatted(silentIds.size(), status.members().size())));
+        }
+        if (state.getFormatLevel() >= StationFindings.BASELINE_LEVEL && !lostIds.equals(stored.lostIds())) {
+            sequencer.submitReport(
+                    new EntryContent.Findings(List.of(stored.withLostIds(lostIds)), List.of(), List.of()));
         }
     }
 }

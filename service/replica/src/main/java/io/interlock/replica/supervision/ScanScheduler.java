@@ -66,6 +66,7 @@ public final class ScanScheduler {
             result.complete(scanner.scanGrid(state));
         } catch (RuntimeException e) {
             LOGGER.error("The scan for alarms failed", e);
+            result.complete(null);
         }
     }
 
@@ -76,8 +77,11 @@ public final class ScanScheduler {
                 .schedule(
                         Math.clamp(IDLE_FACTOR * durationNs, MIN_INTERVAL_NS, 4 * MIN_INTERVAL_NS),
                         this::startScanAfterCommit);
-        if (findings != null && !isStopped) {
-            sequencer.submitReport(findings);
+        EntryContent.Findings rebased = findings == null || isStopped
+                ? null
+                : scanner.rebaseFindings(findings, sequencer.getSpeculativeState());
+        if (rebased != null) {
+            sequencer.submitReport(rebased);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.core.state.log;
 
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the last scan of the grid found at one station. Alarms follow from the difference to the next scan.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param liveEarths the closed earthing switches and portable earths on a live section
  * @param contradictingSensors the sensors for which VOLTAGE_CONTRADICTS_TOPOLOGY was raised
  * @param gateways the gateways that were linked and have no alarm; under {@code Alarm.NO_STATION}, those of any station
+ * @param lostIds the station if LINK_LOST was raised since it was last fresh; under {@code Alarm.NO_STATION}, likewise the replicas
  */
 public record StationFindings(
         String station,
@@ -18,8 +20,27 @@ public record StationFindings(
         List<String> deadHolds,
         List<String> liveEarths,
         List<String> contradictingSensors,
-        @SinceLevel(3) List<String> gateways) {
+        @SinceLevel(3) List<String> gateways,
+        @SinceLevel(value = 4, omittable = true) List<String> lostIds) {
+    /** The first format level that stores {@code lostIds}, and enters a new hold in {@code deadHolds} at once. */
+    public static final int BASELINE_LEVEL = 4;
+
     public static StationFindings ofGateways(String station, List<String> gateways) {
-        return new StationFindings(station, List.of(), List.of(), List.of(), List.of(), gateways);
+        return new StationFindings(station, List.of(), List.of(), List.of(), List.of(), gateways, List.of());
+    }
+
+    public StationFindings withAddedDeadHolds(List<String> added) {
+        return new StationFindings(
+                station,
+                suppliedLoads,
+                Stream.concat(deadHolds.stream(), added.stream()).distinct().toList(),
+                liveEarths,
+                contradictingSensors,
+                gateways,
+                lostIds);
+    }
+
+    public StationFindings withLostIds(List<String> ids) {
+        return new StationFindings(station, suppliedLoads, deadHolds, liveEarths, contradictingSensors, gateways, ids);
     }
 }

@@ -22,6 +22,8 @@ public final class SettledSwitches {
     /** Bounds the work of applying one scan. */
     private static final int MAX_SWITCHES_PER_SCAN = 500;
 
+    private static final int CONFIRMED_REST_LEVEL = 4;
+
     private final Supervision supervision;
     private final NetworkTables tables;
     private final GridModel model;
@@ -42,7 +44,7 @@ public final class SettledSwitches {
                 .filter(alarm -> TRIP_CODES.contains(alarm.code()))
                 .flatMap(alarm -> alarm.points().stream())
                 .mapToInt(this::findSwitch)
-                .filter(device -> device != IdIndex.ABSENT && isReclosed(device));
+                .filter(device -> device != IdIndex.ABSENT && isReclosed(device) && isRestConfirmed(device));
         return IntStream.concat(
                         reclosed,
                         IntStream.range(0, model.getSwitchCount())
@@ -64,7 +66,7 @@ public final class SettledSwitches {
             transaction.emitEvent(requireNonNull(history.lastMovement()));
             supervision.points.setHistory(device, history.markArchived(limits.takeToken(history)));
         }
-        if (isReclosed(device)) {
+        if (isReclosed(device) && (transaction.getFormatLevel() < CONFIRMED_REST_LEVEL || isRestConfirmed(device))) {
             String station = model.getSwitch(device).station();
             TRIP_CODES.forEach(code ->
                     transaction.changeAlarm(AlarmChange.createWithdrawal(code, station, List.of(id), List.of())));
@@ -82,6 +84,13 @@ public final class SettledSwitches {
         return supervision.findKnownValue(device, tables) == Reading.CLOSED
                 && history.isAtRest(logTimeMs)
                 && history.findUnarchivedMovement() == null;
+    }
+
+    /** Log time also passes while a station is silent, so only its watermark proves that the switch has not moved. */
+    private boolean isRestConfirmed(int device) {
+        long ageMs = tables.stations().getStream(model.getPointStation(device)).getAgeMs(logTimeMs);
+        return tables.grid().getTopology().getReading(device) == Reading.CLOSED
+                && supervision.points.getHistory(device).isAtRest(logTimeMs - ageMs);
     }
 
     private boolean isArchivingDue(int device) {

@@ -8,6 +8,7 @@ import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.Tag;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.model.GridModel;
@@ -181,6 +182,13 @@ public final class Supervision {
         content.alarms().forEach(transaction::changeAlarm);
         SettledSwitches settled = new SettledSwitches(this, tables, transaction.getLogTimeMs());
         content.settledSwitches().forEach(id -> settled.settleSwitch(id, transaction));
+    }
+
+    /** Records that {@code hold} was placed on a dead section, which may turn live before the next scan. */
+    public void addDeadHold(Tag hold) {
+        hold.stations()
+                .forEach(station ->
+                        findings.setValue(station, getFindings(station).withAddedDeadHolds(List.of(hold.id()))));
     }
 
     private void storeFindings(List<StationFindings> changed) {

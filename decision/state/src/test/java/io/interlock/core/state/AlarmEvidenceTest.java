@@ -1,0 +1,125 @@
+package io.interlock.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.log.EntryContent;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The readings and baselines that raise and end an alarm.
+ *
+ * <pre>
+ * G - bus - Q0 - work (V, Q8)
+ * </pre>
+ */
+class AlarmEvidenceTest {
+    private final TestNetworkBuilder network = new TestNetworkBuilder()
+            .addSource("G", "bus")
+            .addBreaker("Q0", "bus", "work", Position.OPEN)
+            .addEarthingSwitch("Q8", "work", Position.OPEN)
+            .addSensor("V", "work");
+    private final TestInterlock interlock = new TestInterlock(network.buildDefinition());
+    private final GridScanner scanner = new GridScanner();
+
+    @BeforeEach
+    void connectStations() {
+        interlock.connectStations();
+        interlock.changePoint("V", PointValue.DEAD);
+    }
+
+    @Test
+    void endsTheAlarmsOfABackFeedOnlyWithADeadSensor() {
+        addHold();
+        interlock.changePoint("Q8", PointValue.CLOSED);
+        scanGrid();
+        interlock.changePoint("V", PointValue.LIVE);
+        scanGrid();
+
+        interlock.changePoint("V", PointValue.BAD_QUALITY);
+        runScans(2);
+        assertThat(listActiveCodes())
+                .containsExactlyInAnyOrder(AlarmCode.HELD_SECTION_LIVE, AlarmCode.EARTHED_SECTION_LIVE);
+
+        interlock.changePoint("V", PointValue.DEAD);
+        scanGrid();
+        assertThat(listActiveCodes()).isEmpty();
+    }
+
+    @Test
+    void raisesTheAlarmOfAHoldThatNoScanSawDead() {
+        EntryContent.Findings concurrent = scanner.scanGrid(interlock.getState());
+        addHold();
+        interlock.getDecider().decideReport(scanner.rebaseFindings(concurrent, interlock.getState()));
+        interlock.reloadFollower();
+
+        interlock.changePoint("Q0", PointValue.CLOSED);
+        scanGrid();
+
+        assertThat(listActiveCodes()).containsExactly(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void discardsAScanOfThePreviousModel() {
+        EntryContent.Findings concurrent = scanner.scanGrid(interlock.getState());
+        interlock.approveChange(interlock.proposeModel(network.addNodes("spare").buildDefinition()));
+
+        assertThat(scanner.rebaseFindings(concurrent, interlock.getState())).isNull();
+    }
+
+    @Test
+    void keepsATripAlarmWhileTheRecloseIsUnconfirmed() {
+        interlock.changePoint("Q0", PointValue.CLOSED);
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.changePoint("Q0", PointValue.CLOSED);
+
+        runScans(4, "A");
+        assertThat(listActiveCodes()).contains(AlarmCode.TRIP);
+
+        runScans(1);
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.TRIP);
+    }
+
+    @Test
+    void raisesAClearedLinkAlarmOnlyWhenTheLinkIsLostAgain() {
+        runScans(9, "A");
+        Request clearing = new Request.ClearAlarm(
+                null, interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A").id(), "planned work", null);
+        List.of("alice", "bob").forEach(user -> interlock.submitRequest(user, clearing));
+
+        runScans(9, "A");
+        assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNull();
+
+        runScans(1);
+        runScans(9, "A");
+        assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNotNull();
+    }
+
+    private void addHold() {
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "work", null, "crew"));
+    }
+
+    private void runScans(int durationSeconds, String... silentStations) {
+        for (int second = 0; second < durationSeconds; second++) {
+            interlock.advanceTime(1_000, silentStations);
+            scanGrid();
+        }
+    }
+
+    private void scanGrid() {
+        Optional.ofNullable(scanner.scanGrid(interlock.getState())).ifPresent(interlock.getDecider()::decideReport);
+    }
+
+    private List<AlarmCode> listActiveCodes() {
+        return interlock.getState().getAlarms().stream().map(Alarm::code).toList();
+    }
+}
