@@ -30,6 +30,7 @@ final class SimulatedLogMember implements LogListener {
     long leaderTerm;
 
     int installCount;
+    boolean isLeaderChecked = true;
     String fatalError;
     RuntimeException applyFailure;
 
@@ -85,7 +86,9 @@ final class SimulatedLogMember implements LogListener {
 
     @Override
     public void onLeaderReady(long term) {
-        cluster.history.checkLeader(term);
+        if (isLeaderChecked) {
+            cluster.history.checkLeader(term);
+        }
         leaderTerm = term;
         nextSequence = 0;
     }

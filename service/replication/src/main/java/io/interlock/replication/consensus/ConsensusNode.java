@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.DivergedLogException;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationEnvironment;
@@ -15,6 +16,7 @@ import io.interlock.replication.peer.ConsensusMessage;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
@@ -102,7 +104,13 @@ final class ConsensusNode implements PeerListener {
                 new Operation.ConfirmBoot(settings.replicaId(), bootNonce));
         network = new PeerNetwork(settings, environment, durableLog::getHardState, bootNonce, this);
         quorums = new Quorums(raft, network);
-        elections = new Elections(raft, durableLog, quorums, environment.random(), isLeaderTimeoutExtended);
+        elections = new Elections(
+                raft,
+                durableLog,
+                quorums,
+                environment.random(),
+                isLeaderTimeoutExtended,
+                Ticks.computeDiscoveryTicks(settings.leaderTimeoutMs()));
         readIndexes = new ReadIndexes(raft, network);
         snapshots = new SnapshotTransfers(
                 storage.snapshotStore(),
@@ -252,6 +260,9 @@ final class ConsensusNode implements PeerListener {
 
     /** Heartbeats spread the highest term. MicroRaft ignores the term of a refused pre-vote, which can deadlock. */
     private void onPeerState(Peer peer, PeerState state) {
+        if (leadership != null && leadership.isDivergedFrom(state)) {
+            throw new DivergedLogException(peer.getMemberId().replicaId());
+        }
         if (state.term() > raft.getTerm() && raft.getMembership().contains(peer.getMemberId())) {
             elections.onLaterTerm(state.term());
         } else if (peer.getMemberId().equals(raft.getLeader()) && !state.isLeader()) {
@@ -319,7 +330,12 @@ final class ConsensusNode implements PeerListener {
                 leadership == null ? raft.getLeader() != null : leadership.hearsQuorum(),
                 quorums.isSelfSuspect(),
                 status.isReady(),
-                raft.getCommitIndex());
+                raft.getCommitIndex(),
+                new LogSummary(
+                        raft.getLog().getTermAt(raft.getCommitIndex()),
+                        raft.getLog().getLastPosition(),
+                        raft.getMinCandidatePosition(),
+                        raft.hasBeenVoter()));
     }
 
     private void updateLeadership() {

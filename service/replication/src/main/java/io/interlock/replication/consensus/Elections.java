@@ -42,6 +42,7 @@ final class Elections {
     private long leaderlessTicks;
     private int recentJoinTicks;
     private int candidacyDelayTicks;
+    private int remainingDiscoveryTicks;
     private int backoffTicks;
     private int backoffExponent;
 
@@ -65,7 +66,9 @@ final class Elections {
             GroupCommitLog durableLog,
             Quorums quorums,
             RandomGenerator random,
-            BooleanSupplier isLeaderTimeoutExtended) {
+            BooleanSupplier isLeaderTimeoutExtended,
+            int discoveryTicks) {
+        this.remainingDiscoveryTicks = discoveryTicks;
         this.raft = raft;
         this.durableLog = durableLog;
         this.quorums = quorums;
@@ -74,6 +77,7 @@ final class Elections {
     }
 
     void onTick() {
+        remainingDiscoveryTicks = Math.max(0, remainingDiscoveryTicks - 1);
         boolean isJoining = quorums.isSelfSuspect() && quorums.isTrustedMajority(Peer::isResponsive);
         recentJoinTicks = isJoining ? Ticks.RECENT_JOIN_PERIOD : Math.max(0, recentJoinTicks - 1);
         if (raft.isLeader()) {
@@ -126,6 +130,9 @@ final class Elections {
     }
 
     void onVoteRequest(Peer candidate, RequestVote request) {
+        if (!quorums.isVoteAllowed(candidate, request.getLastPosition())) {
+            return;
+        }
         Candidate requester = new Candidate(candidate.getMemberId(), request);
         if (request.kind() == VoteKind.PRE_VOTE && isOutranked(requester)) {
             // The candidate has lost the leader too, so it will now grant a pre-vote that it may have refused before.
@@ -194,7 +201,21 @@ final class Elections {
         boolean isDeferring = quorums.isSelfSuspect()
                 && leaderlessTicks < Ticks.SUSPECT_CANDIDACY_DELAY
                 && quorums.isTrustedMajority(Peer::isResponsive);
-        return raft.isVoter() && quorums.isQuorum(Peer::isResponsive) && !isDeferring;
+        return raft.isVoter() && quorums.isQuorum(Peer::isResponsive) && !isDeferring && !isRollbackSuspected();
+    }
+
+    /**
+     * The recovery quorum of one or two voters without a witness may contain no current member but the rolled-back one.
+     * They therefore first give replicas of a later configuration the time to connect.
+     */
+    private boolean isRollbackSuspected() {
+        boolean isDiscovering = remainingDiscoveryTicks > 0
+                && raft.getLog().getLastIndex() > ReplicatedLogs.BOOTSTRAP_INDEX
+                && raft.getMembership().voters().size()
+                                + quorums.listWitnesses().size()
+                        < 3;
+        return quorums.isSelfSuspect()
+                && (isDiscovering || quorums.isNonVoterAheadOf(raft.getLog().getLastPosition()));
     }
 
     /**

@@ -3,11 +3,13 @@ package io.interlock.replication.consensus;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationException;
 import io.interlock.replication.model.Operation;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.CommittedEntry;
+import io.interlock.replication.raft.MemoryLog;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
 import java.util.ArrayList;
@@ -67,6 +69,19 @@ final class Leadership {
         boolean heardQuorum = hearsQuorum;
         hearsQuorum = quorums.isQuorum(peer -> peer.hasHeartbeatWithin(Ticks.LEADER_RECEIVE_TIMEOUT));
         return hearsQuorum != heardQuorum;
+    }
+
+    /** No other replica can lead or commit without the only voter, unless the disk of that voter was rolled back. */
+    boolean isDivergedFrom(PeerState state) {
+        MemoryLog log = raft.getLog();
+        if (raft.getMembership().voters().size() > 1) {
+            return false;
+        }
+        return (state.isLeader() && state.term() >= term)
+                || state.commitIndex() > log.getLastIndex()
+                || (state.log() != null
+                        && state.commitIndex() >= log.getBaseIndex()
+                        && state.log().commitTerm() != log.getTermAt(state.commitIndex()));
     }
 
     void appendFragments(List<Operation.Data> fragments) {

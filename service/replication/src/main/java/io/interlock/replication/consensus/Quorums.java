@@ -1,7 +1,9 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
+import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
@@ -49,12 +51,12 @@ final class Quorums {
         isSelfSuspect = false;
     }
 
-    /** Returns the number of voters that a recovery quorum needs now. One that is back with a new disk is the bad disk. */
+    /** Returns the number of voters that a recovery quorum needs now. It needs one less if the one bad disk is known. */
     int getRecoverySize() {
         List<MemberId> voters = raft.getMembership().voters();
         int size = computeRecoverySize(voters.size());
         for (MemberId voter : voters) {
-            if (hasNewDisk(voter)) {
+            if (hasBadDisk(voter)) {
                 return Math.max(size - 1, computeMajoritySize(voters.size()));
             }
         }
@@ -66,7 +68,7 @@ final class Quorums {
         Membership membership = raft.getMembership();
         return membership.voters().size() == 2
                 ? membership.learners().stream()
-                        .filter(learner -> !hasNewDisk(learner))
+                        .filter(learner -> !hasBadDisk(learner))
                         .toList()
                 : List.of();
     }
@@ -102,6 +104,49 @@ final class Quorums {
     boolean hasNewDisk(MemberId member) {
         Peer peer = network.findReplica(member.replicaId());
         return peer != null && !peer.getMemberId().equals(member);
+    }
+
+    /**
+     * Returns whether a replica that is no voter here, and so refuses no vote, has entries beyond {@code lastPosition}.
+     * After a rollback, the configuration here can lack the actual voters.
+     */
+    boolean isNonVoterAheadOf(LogPosition lastPosition) {
+        return network.listPeers().stream()
+                .anyMatch(peer -> !raft.getMembership().voters().contains(peer.getMemberId())
+                        && peer.isResponsive()
+                        && peer.getState().isAheadOf(lastPosition));
+    }
+
+    /**
+     * A candidate of an older release may ask no witness, so its voter checks the witnesses' heartbeats instead. Returns
+     * false if these do not prove that {@code lastPosition} of {@code candidate} suffices for a recovery.
+     */
+    boolean isVoteAllowed(Peer candidate, LogPosition lastPosition) {
+        if (candidate.getState().log() != null
+                || (!isSelfSuspect && !candidate.getState().isSuspect())) {
+            return true;
+        }
+        return !isNonVoterAheadOf(lastPosition)
+                && listWitnesses().stream()
+                        .filter(witness -> !witness.equals(candidate.getMemberId()))
+                        .map(network::findMember)
+                        .allMatch(peer -> peer != null
+                                && peer.isResponsive()
+                                && peer.getState().log() != null);
+    }
+
+    /**
+     * Returns whether {@code member} is connected with a disk that has never voted, or with an earlier one. A different
+     * disk that has voted and is ahead of this log is a good one, which a rolled-back or removed replica does not know.
+     */
+    private boolean hasBadDisk(MemberId member) {
+        Peer peer = network.findReplica(member.replicaId());
+        if (peer == null || !hasNewDisk(member) || !peer.hasState()) {
+            return false;
+        }
+        LogSummary log = peer.getState().log();
+        return !peer.getState().hasBeenVoter()
+                || (log != null && !log.lastPosition().isAfter(raft.getLog().getLastPosition()));
     }
 
     private List<Peer> listConnectedPeers(List<MemberId> members) {

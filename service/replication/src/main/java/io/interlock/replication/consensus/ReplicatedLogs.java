@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates replicated logs, and performs the administration that needs a stopped replica. */
 public final class ReplicatedLogs {
-    private static final long BOOTSTRAP_INDEX = 1;
+    static final long BOOTSTRAP_INDEX = 1;
     private static final int BOOTSTRAP_TERM = 1;
 
     private ReplicatedLogs() {}

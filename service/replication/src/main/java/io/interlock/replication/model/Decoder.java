@@ -77,6 +77,10 @@ public final class Decoder {
         return values;
     }
 
+    public LogPosition readPosition() {
+        return new LogPosition(readInt(), readIndex());
+    }
+
     public MemberId readMemberId() {
         return new MemberId(readString(), readLong());
     }

@@ -59,6 +59,10 @@ public final class Encoder {
         return this;
     }
 
+    public Encoder writePosition(LogPosition position) {
+        return writeInt(position.term()).writeLong(position.index());
+    }
+
     public Encoder writeMemberId(MemberId member) {
         return writeString(member.replicaId()).writeLong(member.diskId());
     }

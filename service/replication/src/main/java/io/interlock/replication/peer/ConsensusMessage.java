@@ -1,7 +1,9 @@
 package io.interlock.replication.peer;
 
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A consensus message. Its sender is the authenticated peer of the connection, never a field. */
 public sealed interface ConsensusMessage {
@@ -9,13 +11,41 @@ public sealed interface ConsensusMessage {
      * The heartbeat between any two replicas. It never waits for the disk.
      *
      * @param hasLeader whether the sender hears from the leader of {@code term}, or is that leader and hears a quorum
+     * @param log null if the sender runs release 3.1.0 or older
      */
     record PeerState(
-            int term, boolean isLeader, boolean hasLeader, boolean isSuspect, boolean isReady, long commitIndex)
+            int term,
+            boolean isLeader,
+            boolean hasLeader,
+            boolean isSuspect,
+            boolean isReady,
+            long commitIndex,
+            @Nullable LogSummary log)
             implements ConsensusMessage {
         /** What is assumed of a peer until its first heartbeat. */
-        public static final PeerState UNKNOWN = new PeerState(0, false, false, true, false, 0);
+        public static final PeerState UNKNOWN = new PeerState(0, false, false, true, false, 0, null);
+
+        /** Returns whether the sender has entries that a candidate whose log ends at {@code lastPosition} must not lack. */
+        public boolean isAheadOf(LogPosition lastPosition) {
+            return commitIndex > lastPosition.index()
+                    || (log != null && log.minCandidatePosition().isAfter(lastPosition));
+        }
+
+        /** Without a summary, only an empty log proves that the sender's disk has never been a voter. */
+        public boolean hasBeenVoter() {
+            return log == null ? commitIndex > 0 : log.hasBeenVoter();
+        }
     }
+
+    /**
+     * Describes the sender's log to replicas whose configuration may be too old to ask it for a vote.
+     *
+     * @param commitTerm the term of the entry at the sender's commit index
+     * @param minCandidatePosition the lowest last position for which the sender would grant a vote
+     * @param hasBeenVoter whether any configuration in the sender's log lists its disk as a voter
+     */
+    record LogSummary(
+            int commitTerm, LogPosition lastPosition, LogPosition minCandidatePosition, boolean hasBeenVoter) {}
 
     /** Raft's AppendEntries. {@code readRound} identifies the read barriers that a response confirms. */
     record Append(int term, long previousIndex, int previousTerm, long commitIndex, long readRound, List<Entry> entries)
@@ -56,7 +86,11 @@ public sealed interface ConsensusMessage {
     }
 
     /** Raft's RequestVote. */
-    record RequestVote(VoteKind kind, int term, long lastIndex, int lastTerm) implements ConsensusMessage {}
+    record RequestVote(VoteKind kind, int term, long lastIndex, int lastTerm) implements ConsensusMessage {
+        public LogPosition getLastPosition() {
+            return new LogPosition(lastTerm, lastIndex);
+        }
+    }
 
     /** The response to {@link RequestVote}. */
     record Vote(boolean isPreVote, int term, boolean isGranted) implements ConsensusMessage {}

@@ -7,6 +7,7 @@ import io.interlock.replication.model.Entry;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
@@ -31,14 +32,7 @@ final class ConsensusMessageCodec {
 
     static Encoder writeMessage(Encoder output, ConsensusMessage message) {
         return switch (message) {
-            case PeerState state ->
-                output.writeByte(PEER_STATE)
-                        .writeInt(state.term())
-                        .writeBoolean(state.isLeader())
-                        .writeBoolean(state.hasLeader())
-                        .writeBoolean(state.isSuspect())
-                        .writeBoolean(state.isReady())
-                        .writeLong(state.commitIndex());
+            case PeerState state -> writePeerState(output, state);
             case Append append ->
                 output.writeByte(APPEND)
                         .writeInt(append.term())
@@ -88,7 +82,14 @@ final class ConsensusMessageCodec {
                         input.readBoolean(),
                         input.readBoolean(),
                         input.readBoolean(),
-                        input.readIndex());
+                        input.readIndex(),
+                        input.hasRemaining()
+                                ? new LogSummary(
+                                        input.readInt(),
+                                        input.readPosition(),
+                                        input.readPosition(),
+                                        input.readBoolean())
+                                : null);
             case APPEND -> readAppend(input);
             case APPEND_ACCEPTED -> new AppendAccepted(input.readInt(), input.readIndex(), input.readIndex());
             case APPEND_REJECTED -> new AppendRejected(input.readInt(), input.readIndex(), input.readInt());
@@ -100,6 +101,24 @@ final class ConsensusMessageCodec {
             case READ_INDEX_RESPONSE -> new ReadIndexResponse(input.readLong(), input.readIndex());
             default -> throw new CorruptDataException("unknown message type " + type);
         };
+    }
+
+    /** Releases up to 3.1.0 ignore the bytes after {@code commitIndex}. */
+    private static Encoder writePeerState(Encoder output, PeerState state) {
+        output.writeByte(PEER_STATE)
+                .writeInt(state.term())
+                .writeBoolean(state.isLeader())
+                .writeBoolean(state.hasLeader())
+                .writeBoolean(state.isSuspect())
+                .writeBoolean(state.isReady())
+                .writeLong(state.commitIndex());
+        LogSummary log = state.log();
+        return log == null
+                ? output
+                : output.writeInt(log.commitTerm())
+                        .writePosition(log.lastPosition())
+                        .writePosition(log.minCandidatePosition())
+                        .writeBoolean(log.hasBeenVoter());
     }
 
     private static Append readAppend(Decoder input) {

@@ -41,6 +41,7 @@ public final class Peer {
     private int bulkOffset;
     private boolean isChunkScheduled;
     private PeerState state = PeerState.UNKNOWN;
+    private boolean hasState;
     private long silentTicks;
     private long controlIdleTicks;
     private long remainingCopyTicks;
@@ -65,6 +66,11 @@ public final class Peer {
 
     public PeerState getState() {
         return state;
+    }
+
+    /** Returns whether any heartbeat has arrived. */
+    public boolean hasState() {
+        return hasState;
     }
 
     /** Returns whether a heartbeat arrived within the election timeout. */
@@ -119,6 +125,7 @@ public final class Peer {
 
     void setState(PeerState newState) {
         state = newState;
+        hasState = true;
         silentTicks = 0;
     }
 

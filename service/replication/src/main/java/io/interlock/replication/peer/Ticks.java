@@ -52,7 +52,15 @@ public final class Ticks {
     /** How long a write of the log may take before the replica stops. */
     public static final int SYNC_TIMEOUT = 12_000;
 
+    /** Covers the first TLS handshakes of a process, which do not scale with {@code leaderTimeoutMs}. */
+    private static final int HANDSHAKE_DURATION_MS = 1_000;
+
     private Ticks() {}
+
+    /** Returns the ticks after a start within which every running, reachable replica has connected. */
+    public static int computeDiscoveryTicks(int leaderTimeoutMs) {
+        return RECONNECT_INTERVAL + Math.ceilDiv(HANDSHAKE_DURATION_MS * LEADER_TIMEOUT, leaderTimeoutMs);
+    }
 
     public static long computePeriodNs(int leaderTimeoutMs) {
         return TimeUnit.MILLISECONDS.toNanos(leaderTimeoutMs) / LEADER_TIMEOUT;

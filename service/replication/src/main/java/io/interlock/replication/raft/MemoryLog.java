@@ -2,6 +2,7 @@ package io.interlock.replication.raft;
 
 import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
 import io.microraft.impl.log.RaftLog;
@@ -62,6 +63,10 @@ public final class MemoryLog implements StateMachine, InternalCommitAware {
 
     public int getLastTerm() {
         return ring.lastLogOrSnapshotTerm();
+    }
+
+    public LogPosition getLastPosition() {
+        return new LogPosition(getLastTerm(), getLastIndex());
     }
 
     public int getTermAt(long index) {

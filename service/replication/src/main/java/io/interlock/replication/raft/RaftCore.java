@@ -1,6 +1,7 @@
 package io.interlock.replication.raft;
 
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.model.Operation;
@@ -33,6 +34,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,7 @@ public final class RaftCore {
     private RaftNodeImpl node;
     private @Nullable RaftGroupMembersState convertedMembers;
     private Membership membership = Membership.UNKNOWN;
+    private boolean hasBeenVoter;
 
     /** Restores {@code stored}. A leader appends {@code newTermOperation} as the first entry of its term. */
     public RaftCore(
@@ -148,6 +151,7 @@ public final class RaftCore {
         // MicroRaft ignores all entries of a request that starts below its commit index.
         RaftMessage response = runtime.exchangeMessage(
                 node, RaftModels.toRaftMessage(sender, append.withoutEntriesUpTo(getCommitIndex())));
+        hasBeenVoter = hasBeenVoter || isVoter();
         if (response instanceof AppendEntriesSuccessResponse success) {
             return new AppendAccepted(success.getTerm(), success.getLastLogIndex(), append.readRound());
         }
@@ -226,19 +230,34 @@ public final class RaftCore {
      * A learner compares the candidate's log only with its own committed entries. It cannot lead, so a refusal for the
      * sake of its other entries, whose acknowledgements have never counted, could prevent every election.
      */
+    public LogPosition getMinCandidatePosition() {
+        return isNewestOrCommittedVoter()
+                ? log.getLastPosition()
+                : new LogPosition(log.getTermAt(getCommitIndex()), getCommitIndex());
+    }
+
+    /** Returns whether a configuration that was stored at the start, or was in effect since, lists this replica as a voter. */
+    public boolean hasBeenVoter() {
+        return hasBeenVoter;
+    }
+
+    private boolean isNewestOrCommittedVoter() {
+        return isVoter() || log.getCluster().membership().voters().contains(getSelf());
+    }
+
+    /** Makes MicroRaft, which compares the whole log, decide by {@link #getMinCandidatePosition}. */
     private RequestVote adaptToLearner(RequestVote request) {
-        if (isVoter() || log.getCluster().membership().voters().contains(getSelf())) {
-            return request;
-        }
-        int commitTerm = log.getTermAt(getCommitIndex());
-        boolean hasCommittedEntries = request.lastTerm() > commitTerm
-                || (request.lastTerm() == commitTerm && request.lastIndex() >= getCommitIndex());
-        return hasCommittedEntries
-                ? new RequestVote(request.kind(), request.term(), log.getLastIndex(), log.getLastTerm())
-                : request;
+        return isNewestOrCommittedVoter() || getMinCandidatePosition().isAfter(request.getLastPosition())
+                ? request
+                : new RequestVote(request.kind(), request.term(), log.getLastIndex(), log.getLastTerm());
     }
 
     private RaftNodeImpl startNode(Snapshot snapshot, List<Entry> entries) {
+        hasBeenVoter |= Stream.concat(
+                        Stream.of(snapshot.cluster().membership()),
+                        entries.stream().map(Entry::operation))
+                .anyMatch(operation -> operation instanceof Membership stored
+                        && stored.voters().contains(getSelf()));
         // The pending count only sizes the ring buffer, which also holds the restored and the retained entries.
         RaftConfig config = RaftConfig.newBuilder()
                 .setCommitCountToTakeSnapshot(snapshotIntervalEntries)

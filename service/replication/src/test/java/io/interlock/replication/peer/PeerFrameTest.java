@@ -7,12 +7,14 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
@@ -82,7 +84,14 @@ class PeerFrameTest {
                         random.nextBoolean(),
                         random.nextBoolean(),
                         random.nextBoolean(),
-                        index),
+                        index,
+                        random.nextBoolean()
+                                ? null
+                                : new LogSummary(
+                                        term,
+                                        new LogPosition(term, index + 1),
+                                        new LogPosition(term - 1, index),
+                                        random.nextBoolean())),
                 new Append(term, index, term - 1, index + 1, index + 2, entries),
                 new AppendAccepted(term, index, index + 1),
                 new AppendRejected(term, index, term - 1),

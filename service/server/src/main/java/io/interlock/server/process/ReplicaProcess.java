@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.archive.ReplicaStores;
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.state.ModelCache;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.QueryClass;
@@ -13,6 +14,7 @@ import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
 import io.interlock.replica.node.Replica;
+import io.interlock.replication.DivergedLogException;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
@@ -31,6 +33,10 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -66,11 +72,16 @@ public final class ReplicaProcess implements AutoCloseable {
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
 
-    private ReplicaProcess() {}
+    /** Exists once the log is known to have diverged. Raft could take such a log for a prefix of the leader's. */
+    private final Path divergenceMarker;
+
+    private ReplicaProcess(Path dataDirectory) {
+        divergenceMarker = dataDirectory.resolve("DIVERGED");
+    }
 
     /** Returns once the HTTP and gateway ports are bound. The replica becomes ready later. */
     public static ReplicaProcess start(ReplicaConfiguration configuration) {
-        ReplicaProcess process = new ReplicaProcess();
+        ReplicaProcess process = new ReplicaProcess(configuration.dataDirectory());
         try {
             process.startServices(configuration);
             return process;
@@ -98,6 +109,9 @@ public final class ReplicaProcess implements AutoCloseable {
     }
 
     private void startServices(ReplicaConfiguration configuration) {
+        if (Files.exists(divergenceMarker)) {
+            throw new InvalidInputException("the log has diverged from that of the cluster; see " + divergenceMarker);
+        }
         ReplicaSettings settings = configuration.createReplicaSettings();
         // In a cold JVM the model, TLS and the stores each take several 100 ms to load.
         ModelCache models = new ModelCache(ModelCodec::decodeModel);
@@ -201,6 +215,13 @@ public final class ReplicaProcess implements AutoCloseable {
 
     private void reportFatalError(String message, Throwable cause) {
         LOGGER.error("The replica has stopped: {}", message, cause);
+        if (cause instanceof DivergedLogException) {
+            try {
+                Files.writeString(divergenceMarker, message, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+            } catch (IOException e) {
+                LOGGER.error("Cannot write {}", divergenceMarker, e);
+            }
+        }
         fatalError.complete(message);
     }
 
