@@ -41,12 +41,18 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     private static final int CHANGE_PAGE_SIZE = 100;
 
     private final KeyValueStore store;
+    private final List<ArchiveCopy> corruptCopies;
     private final JournalIndex journalIndex;
     private final AbsentKeyCache absentReceipts = new AbsentKeyCache();
     private final ResourceDecoder resourceDecoder = new ResourceDecoder();
     private volatile StoredEntry lastEntry;
 
     public Archive(KeyValueStore store) {
+        this(store, List.of());
+    }
+
+    Archive(KeyValueStore store, List<ArchiveCopy> corruptCopies) {
+        this.corruptCopies = corruptCopies;
         this.store = store;
         StoreFormat.checkVersion(store, DIRECTORY_NAME);
         lastEntry = readLastEntry(store);
@@ -56,6 +62,15 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     private static StoredEntry readLastEntry(KeyValueStore store) {
         Row lastRow = store.findFirst(Keys.ENTRY.createKey(0), Keys.ENTRY.createKey(Long.MAX_VALUE), Order.DESCENDING);
         return lastRow == null ? StoredEntry.ORIGIN : StoredEntry.fromRow(lastRow);
+    }
+
+    /** Returns the earlier archives of this replica, which were renamed because they are corrupt. */
+    public List<ArchiveCopy> getCorruptCopies() {
+        return corruptCopies;
+    }
+
+    public StoredEntry getLastEntry() {
+        return lastEntry;
     }
 
     /** Returns the network version of the last entry, or 0. */

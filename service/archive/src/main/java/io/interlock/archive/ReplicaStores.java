@@ -1,5 +1,7 @@
 package io.interlock.archive;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.RocksDbStore;
 import java.io.IOException;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens the stores of a starting replica. A corrupt store is renamed and replaced by an empty one, which the replica
- * fills from its snapshot and its peers before it becomes ready.
+ * fills from its snapshot, the intact entries of the renamed archive and its peers before it becomes ready.
  */
 public final class ReplicaStores {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStores.class);
@@ -23,6 +25,7 @@ public final class ReplicaStores {
     /** Checksums are verified far faster than hashes. */
     private static final long FOREGROUND_FILE_BYTES = 512 << 20;
 
+    private static final String QUARANTINE_PREFIX = "corrupt-";
     private static final long MIN_FOREGROUND_ENTRY_BYTES = 1 << 20;
 
     /** If {@code verification} fails, the replica must stop, and its next start replaces {@code archive}. */
@@ -44,7 +47,7 @@ public final class ReplicaStores {
 
     static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes) {
         return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), RocksDbStore.Access.LOOKUPS, store -> {
-            Archive archive = new Archive(store);
+            Archive archive = new Archive(store, listCorruptArchives(dataDirectory));
             ArchiveScrubber scrubber = new ArchiveScrubber(store);
             scrubber.verifyEntries(foregroundEntryBytes);
             scrubber.verifyFiles(FOREGROUND_FILE_BYTES);
@@ -58,6 +61,20 @@ public final class ReplicaStores {
                 dataDirectory.resolve(History.DIRECTORY_NAME),
                 RocksDbStore.Access.SCANS,
                 store -> new History(store, retention, maxBytes));
+    }
+
+    /** Returns the archive in {@code dataDirectory} and its renamed predecessors. */
+    public static List<ArchiveCopy> listArchiveCopies(Path dataDirectory) {
+        return Stream.concat(Stream.of(new ArchiveCopy(dataDirectory.resolve(Archive.DIRECTORY_NAME))), listCorruptArchives(dataDirectory).stream()).toList();
+    }
+
+    private static List<ArchiveCopy> listCorruptArchives(Path dataDirectory) {
+        try (Stream<Path> paths = Files.list(dataDirectory)) {
+            return paths.filter(path -> String.valueOf(path.getFileName()).startsWith(QUARANTINE_PREFIX + Archive.DIRECTORY_NAME + "-"))
+                    .sorted().map(ArchiveCopy::new).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e.getMessage(), e);
+        }
     }
 
     private static <T> T openOrReplace(Path directory, RocksDbStore.Access access, Function<RocksDbStore, T> loader) {
@@ -86,7 +103,7 @@ public final class ReplicaStores {
     private static Path quarantineDirectory(Path directory) {
         try {
             Path target = Files.createTempDirectory(
-                    directory.toAbsolutePath().getParent(), "corrupt-" + directory.getFileName() + "-");
+                    directory.toAbsolutePath().getParent(), QUARANTINE_PREFIX + directory.getFileName() + "-");
             return Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot move the corrupt store " + directory + ": " + e.getMessage(), e);

@@ -10,7 +10,7 @@ import java.util.HexFormat;
 /** An encoded {@link ArchiveEntry} with its link in the {@link HashChain}. */
 public record StoredEntry(long networkVersion, byte[] hash, byte[] payload) {
     /** The predecessor of the first entry. */
-    static final StoredEntry ORIGIN = new StoredEntry(0, new byte[HashChain.HASH_BYTES], new byte[0]);
+    public static final StoredEntry ORIGIN = new StoredEntry(0, new byte[HashChain.HASH_BYTES], new byte[0]);
 
     static StoredEntry fromRow(Row row) {
         byte[] value = row.value();

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one replica knows about itself, the cluster and the field.
  *
+ * @param lastLogIndex the index of the last log entry, which has {@code lastLogTerm} and may not be applied
  * @param ready whether the replica has a quorum, votes, and holds the complete archive
  * @param hasQuorum whether its state is provably recent
  * @param detail why it is not ready, the start-up task that is still running, or empty
@@ -21,6 +22,8 @@ public record ReplicaStatus(
         @Nullable String leaderId,
         long term,
         long incarnation,
+        long lastLogTerm,
+        long lastLogIndex,
         boolean ready,
         boolean hasQuorum,
         String detail,

@@ -51,7 +51,7 @@ class FormatUpgradeTest {
                 .map(id -> new ReplicationStatus.Member(id, id, !id.equals("r4"), 0))
                 .toList();
         ReplicationStatus status =
-                new ReplicationStatus("r1", 1, ReplicationStatus.Role.LEADER, 1, "r1", true, "", 0, 0, 0, 0, members);
+                new ReplicationStatus("r1", 1, ReplicationStatus.Role.LEADER, 1, "r1", true, "", 0, 0, 0, 0, 0, members);
         long nowNs = SECONDS.toNanos(2);
         PeerLevels levels = new PeerLevels();
         levels.recordLevel("r2", FormatLevel.NEWEST, nowNs);

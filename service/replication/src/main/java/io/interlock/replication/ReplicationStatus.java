@@ -19,6 +19,7 @@ public record ReplicationStatus(
         @Nullable String leaderId,
         boolean isReady,
         String detail,
+        long lastTerm,
         long lastIndex,
         long commitIndex,
         long appliedIndex,

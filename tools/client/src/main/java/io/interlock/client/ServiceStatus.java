@@ -10,6 +10,7 @@ public record ServiceStatus(
         String role,
         @Nullable String leaderId,
         long term,
+ long lastLogTerm, long lastLogIndex,
         boolean ready,
         String detail,
         long networkVersion,

@@ -1,5 +1,11 @@
 package io.interlock.deployment;
 
+import io.interlock.replication.storage.StoredState;
+import io.interlock.replica.commit.ReplicaSnapshot;
+import io.interlock.replica.archiving.ArchiveSalvager;
+import io.interlock.archive.ReplicaStores;
+import io.interlock.archive.StoredEntry;
+import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
 import io.interlock.archive.store.RocksDbStore;
@@ -44,8 +50,30 @@ public final class ClusterRecovery {
         return incarnation;
     }
 
+    /** Returns the log of the stopped {@code replica}. */
+    public static StoredState inspectLog(ReplicaConfiguration replica) {
+        return ReplicatedLogs.inspectLog(replica.createLogStorage());
+    }
+
+    /** Throws unless {@code replica} holds every archive entry before its {@code log}, and so can start without a peer. */
+    public static void checkArchive(ReplicaConfiguration replica, StoredState log) {
+        byte[] state = log.getSnapshot().applicationState();
+        if (state == null) {
+            return;
+        }
+        ReplicaSnapshot snapshot = BinaryCodec.decode(state, ReplicaSnapshot.class);
+        long intactVersion = new ArchiveSalvager(ReplicaStores.listArchiveCopies(replica.dataDirectory()), snapshot.restores(), snapshot.archivedVersion())
+                .readSuccessors(StoredEntry.ORIGIN, entries -> {});
+        if (intactVersion < snapshot.archivedVersion()) {
+            throw new InvalidInputException(
+                    "the archive of %s is intact up to network version %d, but its log needs %d; copy the archive directory of another stopped survivor to %s, or recover that survivor, or restore a backup"
+                            .formatted(replica.id(), intactVersion, snapshot.archivedVersion(), replica.dataDirectory().resolve("corrupt-archive-peer")));
+        }
+    }
+
     /** Makes the stopped {@code replica} the only member, and returns the incarnation. */
     public static long forceRecovery(ReplicaConfiguration replica) {
+        checkArchive(replica, inspectLog(replica));
         long incarnation = System.currentTimeMillis();
         ReplicatedLogs.forceRecovery(replica.createLogStorage(), incarnation);
         return incarnation;

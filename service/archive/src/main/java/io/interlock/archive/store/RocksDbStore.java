@@ -102,8 +102,8 @@ public final class RocksDbStore implements KeyValueStore {
         }
     }
 
-    private RocksDbStore(Path directory, boolean isReadOnly, Access access) {
-        options.setCompressionType(access.compression)
+    private RocksDbStore(Path directory, boolean isReadOnly, boolean isStrict, Access access) {
+        options.setParanoidChecks(isStrict).setCompressionType(access.compression)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(Shared.CACHE)
                         .setBlockSize(access.blockBytes)
@@ -131,7 +131,7 @@ public final class RocksDbStore implements KeyValueStore {
             throw new CorruptStoreException("an earlier run found corrupt data; see the file " + CORRUPTION_MARKER);
         }
         RocksDbLibrary.loadLibrary(directory);
-        return new RocksDbStore(directory, false, access);
+        return new RocksDbStore(directory, false, true, access);
     }
 
     /** Returns the size of the write-ahead logs of the closed store in {@code directory}, which hold its unflushed rows. */
@@ -145,7 +145,13 @@ public final class RocksDbStore implements KeyValueStore {
     /** Opens the content as of this call. Another process may keep writing to {@code directory}. */
     public static RocksDbStore openReadOnly(Path directory) {
         RocksDbLibrary.loadLibrary(directory);
-        return new RocksDbStore(directory, true, Access.LOOKUPS);
+        return new RocksDbStore(directory, true, true, Access.LOOKUPS);
+    }
+
+    /** As {@link #openReadOnly}, but a missing or corrupt table file fails only the reads that need it. */
+    public static RocksDbStore openForSalvage(Path directory) {
+        RocksDbLibrary.loadLibrary(directory);
+        return new RocksDbStore(directory, true, false, Access.LOOKUPS);
     }
 
     @Override

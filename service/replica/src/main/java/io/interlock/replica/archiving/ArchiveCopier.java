@@ -1,5 +1,6 @@
 package io.interlock.replica.archiving;
 
+import io.interlock.archive.StoredEntry;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.archive.Archive;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies from peers the archive entries that an installed snapshot skipped, and serves such requests of peers. */
+/** Copies from renamed archives and from peers the archive entries that an installed snapshot skipped, and serves such requests of peers. */
 public final class ArchiveCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCopier.class);
     private static final int CHUNK_BYTES = 1 << 20;
@@ -31,7 +32,7 @@ public final class ArchiveCopier {
 
     private CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
     private @Nullable Cancellable responseTimeout;
-    private long targetVersion;
+    private ArchiveSalvager salvager = new ArchiveSalvager(List.of(), List.of(), 0);
     private int sourceIndex;
     private long lastResponseNs;
     private long lastIntervalNs;
@@ -53,18 +54,27 @@ public final class ArchiveCopier {
     }
 
     /** Returns a future that completes on the loop once the archive reaches {@code networkVersion}. */
-    public CompletableFuture<Void> copyArchive(long networkVersion) {
+    public CompletableFuture<Void> copyArchive(long networkVersion, List<RestorePoint> restores) {
         if (archive.getLastVersion() < networkVersion) {
             LOGGER.info(
                     "Copying the archive from version {} to {} from peers", archive.getLastVersion(), networkVersion);
         }
-        targetVersion = networkVersion;
+        salvager = new ArchiveSalvager(archive.getCorruptCopies(), restores, networkVersion);
         completion = new CompletableFuture<>();
         responseTimeoutNs = MIN_RESPONSE_TIMEOUT_NS;
         lastResponseNs = loop.getMonotonicTimeNs();
         lastIntervalNs = 0;
-        requestChunk();
+        if (isComplete() || salvager.copies().isEmpty()) {
+            requestChunk();
+        } else {
+            backgroundExecutor.execute(this::salvageAndRequestChunk);
+        }
         return completion;
+    }
+
+    /** During a copy, the archive has only entries of the snapshot's history, which a peer may need for its own copy. */
+    public boolean isCopying() {
+        return !completion.isDone();
     }
 
     public void handleRequest(String senderId, ArchiveRequest request) {
@@ -89,13 +99,23 @@ public final class ArchiveCopier {
             responseTimeout = null;
             backgroundExecutor.execute(() -> {
                 archive.appendEncoded(response.entries());
-                loop.execute(this::requestChunk);
+                salvageAndRequestChunk();
             });
         }
     }
 
+    private void salvageAndRequestChunk() {
+        salvager.readSuccessors(archive.getLastEntry(),
+                entries -> archive.appendEncoded(entries.stream().map(StoredEntry::payload).toList()));
+        loop.execute(this::requestChunk);
+    }
+
+    private boolean isComplete() {
+        return archive.getLastVersion() >= salvager.targetVersion();
+    }
+
     private void requestChunk() {
-        if (archive.getLastVersion() >= targetVersion) {
+        if (isComplete()) {
             responseTimeout = null;
             completion.complete(null);
             return;
@@ -108,7 +128,7 @@ public final class ArchiveCopier {
         if (!sources.isEmpty()) {
             peers.sendMessage(
                     sources.get(Math.floorMod(sourceIndex, sources.size())),
-                    new ArchiveRequest(archive.getLastVersion(), targetVersion));
+                    new ArchiveRequest(archive.getLastVersion(), salvager.targetVersion()));
         }
     }
 }

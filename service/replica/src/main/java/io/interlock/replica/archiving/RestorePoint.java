@@ -1,5 +1,6 @@
 package io.interlock.replica.archiving;
 
+import org.jspecify.annotations.Nullable;
 import io.interlock.archive.Archive;
 import io.interlock.archive.StoredEntry;
 import io.interlock.core.state.log.EntryContent;
@@ -13,10 +14,10 @@ import io.interlock.core.state.log.EntryContent;
 public record RestorePoint(long firstVersion, long restoreVersion, EntryContent.Restore restore) {
     /** Returns whether {@code archive} has entries from {@code firstVersion} on, and is not of this history. */
     boolean replacesEntriesOf(Archive archive) {
-        if (archive.getLastVersion() < firstVersion) {
-            return false;
-        }
-        StoredEntry stored = archive.findEntry(restoreVersion);
-        return stored == null || !restore.equals(stored.decodeEntry().restore());
+        return archive.getLastVersion() >= firstVersion && !isRecordedIn(archive.findEntry(restoreVersion));
+    }
+
+    boolean isRecordedIn(@Nullable StoredEntry entry) {
+        return entry != null && restore.equals(entry.decodeEntry().restore());
     }
 }

@@ -240,7 +240,7 @@ public final class CommittedState implements Executor {
         awaitEntries();
         ReplicaSnapshot snapshot = BinaryCodec.decode(bytes, ReplicaSnapshot.class);
         snapshot.restores().forEach(archiveWriter::removeReplacedEntries);
-        return copier.copyArchive(snapshot.archivedVersion())
+        return copier.copyArchive(snapshot.archivedVersion(), snapshot.restores())
                 .thenApplyAsync(ignored -> loadSnapshot(snapshot), environment.backgroundExecutor())
                 .thenAcceptAsync(
                         restored -> {

@@ -51,7 +51,7 @@ class ArchiveCopierTest {
     void doesNotTakeAnOutageForASlowLink() {
         chunkTransferNs = 1_000_000;
         isLinkDown = true;
-        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT);
+        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT, List.of());
         world.runFor(SECONDS.toNanos(10));
         isLinkDown = false;
         assertThat(world.runUntil(() -> linkBusyUntilNs != 0, SECONDS.toNanos(1)))
@@ -65,7 +65,7 @@ class ArchiveCopierTest {
 
     @Test
     void copiesExactlyTheRequestedEntriesOverALinkThatIsSlowerThanTheTimeout() {
-        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT);
+        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT, List.of());
 
         assertThat(world.runUntil(copy::isDone, 2 * CHUNK_COUNT * CHUNK_TRANSFER_NS))
                 .isTrue();

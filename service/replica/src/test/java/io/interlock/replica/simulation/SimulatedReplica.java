@@ -1,5 +1,6 @@
 package io.interlock.replica.simulation;
 
+import java.util.function.Supplier;
 import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
 import io.interlock.archive.History;
@@ -45,6 +46,7 @@ public final class SimulatedReplica {
 
     private MemoryStore archiveStore = new MemoryStore();
     private MemoryStore historyStore = new MemoryStore();
+    private Supplier<Archive> archiveOpener = () -> new Archive(archiveStore);
     private SimulatedProcess process;
     private ReplicaEnvironment environment;
     private Replica replica;
@@ -100,6 +102,11 @@ public final class SimulatedReplica {
         return environment.archive();
     }
 
+    /** Replaces the simulated archive from the next start on. The caller closes the archives. */
+    public void setArchiveOpener(Supplier<Archive> opener) {
+        archiveOpener = opener;
+    }
+
     /** Returns a counter, summed over all processes of this machine. */
     public long getCount(String counterName) {
         return (long) meterRegistry.get(counterName).counter().count();
@@ -145,7 +152,7 @@ public final class SimulatedReplica {
                 List.of(worker, worker),
                 network,
                 new ObservedLog(process, log, observers),
-                new Archive(archiveStore),
+                archiveOpener.get(),
                 new History(historyStore, Duration.ofHours(1), Long.MAX_VALUE),
                 new ModelCache(ModelCodec::decodeModel),
                 () -> {

@@ -96,7 +96,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 ? HardState.NO_INCARNATION
                 : runningNode.getStatus().incarnation();
         return new ReplicationStatus(
-                settings.replicaId(), incarnation, role, 0, null, false, inactiveDetail, 0, 0, 0, 0, List.of());
+                settings.replicaId(), incarnation, role, 0, null, false, inactiveDetail, 0, 0, 0, 0, 0, List.of());
     }
 
     @Override

@@ -80,14 +80,11 @@ public final class ReplicatedLogs {
      */
     public static void forceRecovery(Storage storage, long newIncarnation) {
         runLocked(storage, () -> {
-            StoredState stored = StoredState.readFrom(storage);
-            if (stored == null || stored.getSnapshot().index() == 0) {
-                throw new IOException(storage + " holds no log to recover from");
-            }
+            StoredState stored = readRecoverableState(storage);
             HardState hardState = stored.getHardState();
             checkIncarnation(newIncarnation, hardState.incarnation());
             int term = hardState.term() + 1;
-            long index = stored.getSnapshot().index() + stored.getEntries().size() + 1;
+            long index = stored.getLastPosition().index() + 1;
             WriteBatch batch = new WriteBatch();
             batch.addHardState(hardState.withIncarnation(newIncarnation).withVote(term, hardState.self()));
             batch.addEntry(new Entry(index, term, new Membership(List.of(hardState.self()), List.of())));
@@ -97,6 +94,13 @@ public final class ReplicatedLogs {
         });
     }
 
+    /** Returns what {@link #forceRecovery} would recover, and throws as that does. It changes no data. */
+    public static StoredState inspectLog(Storage storage) {
+        StoredState[] result = new StoredState[1];
+        runLocked(storage, () -> result[0] = readRecoverableState(storage));
+        return result[0];
+    }
+
     /** Returns the application state of the newest snapshot, or null. It takes no lock, so use the result only as a hint. */
     public static byte @Nullable [] peekSnapshot(Storage storage) {
         try {
@@ -104,6 +108,14 @@ public final class ReplicatedLogs {
         } catch (IOException | CorruptDataException failure) {
             return null; // Opening the log reports it.
         }
+    }
+
+    private static StoredState readRecoverableState(Storage storage) throws IOException {
+        StoredState stored = StoredState.readFrom(storage);
+        if (stored == null || stored.getSnapshot().index() == 0) {
+            throw new IOException(storage + " holds no log to recover from");
+        }
+        return stored;
     }
 
     private static void checkIncarnation(long incarnation, long previousIncarnation) {

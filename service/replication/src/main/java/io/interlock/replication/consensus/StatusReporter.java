@@ -35,6 +35,7 @@ record StatusReporter(
                 leader == null ? null : leader.replicaId(),
                 unreadiness.isEmpty(),
                 unreadiness.isEmpty() ? describeMembershipChange() : unreadiness,
+                raft.getLog().getLastTerm(),
                 raft.getLog().getLastIndex(),
                 raft.getCommitIndex(),
                 application.getAppliedIndex(),

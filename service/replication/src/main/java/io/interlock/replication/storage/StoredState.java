@@ -1,5 +1,6 @@
 package io.interlock.replication.storage;
 
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.HardState;
@@ -94,6 +95,10 @@ public final class StoredState {
 
     public Snapshot getSnapshot() {
         return snapshot;
+    }
+
+    public LogPosition getLastPosition() {
+        return entries.isEmpty() ? new LogPosition(snapshot.term(), snapshot.index()) : new LogPosition(entries.getLast().term(), entries.getLast().index());
     }
 
     /** Returns the consecutive entries that follow the snapshot. */

@@ -1,5 +1,6 @@
 package io.interlock.cli.deployment;
 
+import io.interlock.replication.storage.StoredState;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.core.InvalidInputException;
@@ -28,15 +29,26 @@ public final class RecoverCommand implements Subcommand {
             description = "Confirms that decisions which only other replicas hold are lost.")
     boolean isConfirmed;
 
+    @Option(names = "--dry-run", description = "Print where the log ends and check the archive, without changing them. Recover the survivor with the highest incarnation, then term, then index.")
+    boolean isDryRun;
+
     @Override
     public Integer call() {
+        if (isDryRun) {
+            ReplicaConfiguration replica = Json.read(configurationFile, ReplicaConfiguration.class);
+            StoredState log = ClusterRecovery.inspectLog(replica);
+            System.out.println("The log of " + replica.id() + " ends at incarnation " + log.getHardState().incarnation()
+                    + ", term " + log.getLastPosition().term() + ", index " + log.getLastPosition().index() + ".");
+            ClusterRecovery.checkArchive(replica, log);
+            return 0;
+        }
         if (!isConfirmed) {
             throw new InvalidInputException(
-                    "decisions that only other replicas hold would be lost; stop all replicas, then pass --accept-data-loss");
+                    "decisions that only other replicas hold would be lost; stop all replicas, find the survivor with the latest log with --dry-run, then pass --accept-data-loss");
         }
         long incarnation = ClusterRecovery.forceRecovery(Json.read(configurationFile, ReplicaConfiguration.class));
         System.out.println("Recovered as incarnation " + incarnation
-                + ". Start this replica, then the others with empty data directories.");
+                + ". Start this replica, then the others with empty data directories. Move their old ones away and keep them.");
         return 0;
     }
 }
