@@ -1,14 +1,14 @@
 package io.interlock.archive;
 
-import io.interlock.archive.store.RocksDbStore;
 import io.interlock.archive.store.KeyValueStore.Order;
-import org.jspecify.annotations.Nullable;
+import io.interlock.archive.store.RocksDbStore;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,10 +59,17 @@ public final class ArchiveCopy implements AutoCloseable {
             if (store == null) {
                 store = RocksDbStore.openForSalvage(directory);
             }
-            store.scan(Keys.ENTRY.createKey(firstVersion), Keys.ENTRY.createKey(lastVersion + 1), Order.ASCENDING,
+            store.scan(
+                    Keys.ENTRY.createKey(firstVersion),
+                    Keys.ENTRY.createKey(lastVersion + 1),
+                    Order.ASCENDING,
                     row -> visitor.test(StoredEntry.fromRow(row)));
         } catch (UncheckedIOException e) {
-            LOGGER.warn("Cannot read all entries of {} from network version {}: {}", directory, firstVersion, e.getMessage());
+            LOGGER.warn(
+                    "Cannot read all entries of {} from network version {}: {}",
+                    directory,
+                    firstVersion,
+                    e.getMessage());
         }
     }
 }

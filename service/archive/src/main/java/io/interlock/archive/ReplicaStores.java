@@ -1,17 +1,18 @@
 package io.interlock.archive;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.RocksDbStore;
+import io.interlock.archive.store.StoreMonitor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,39 +40,57 @@ public final class ReplicaStores {
      * reports any other damage to the read that meets it.
      */
     public static OpenedArchive openArchive(Path dataDirectory) {
+        return openArchive(dataDirectory, StoreMonitor.NONE);
+    }
+
+    /** As {@link #openArchive(Path)}. {@code monitor} observes the archive once it is open. */
+    public static OpenedArchive openArchive(Path dataDirectory, StoreMonitor monitor) {
         return openArchive(
                 dataDirectory,
                 RocksDbStore.measureUnflushedBytes(dataDirectory.resolve(Archive.DIRECTORY_NAME))
-                        + MIN_FOREGROUND_ENTRY_BYTES);
+                        + MIN_FOREGROUND_ENTRY_BYTES,
+                monitor);
     }
 
-    static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes) {
+    static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes, StoreMonitor monitor) {
         return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), RocksDbStore.Access.LOOKUPS, store -> {
             Archive archive = new Archive(store, listCorruptArchives(dataDirectory));
             ArchiveScrubber scrubber = new ArchiveScrubber(store);
             scrubber.verifyEntries(foregroundEntryBytes);
             scrubber.verifyFiles(FOREGROUND_FILE_BYTES);
+            store.setMonitor(monitor);
             return new OpenedArchive(archive, scrubber.finishInBackground());
         });
     }
 
     /** Does not read the whole history, which is large and which no answer depends on. */
     public static History openHistory(Path dataDirectory, Duration retention, long maxBytes) {
-        return openOrReplace(
-                dataDirectory.resolve(History.DIRECTORY_NAME),
-                RocksDbStore.Access.SCANS,
-                store -> new History(store, retention, maxBytes));
+        return openHistory(dataDirectory, retention, maxBytes, StoreMonitor.NONE);
+    }
+
+    public static History openHistory(Path dataDirectory, Duration retention, long maxBytes, StoreMonitor monitor) {
+        return openOrReplace(dataDirectory.resolve(History.DIRECTORY_NAME), RocksDbStore.Access.SCANS, store -> {
+            History history = new History(store, retention, maxBytes);
+            store.setMonitor(monitor);
+            return history;
+        });
     }
 
     /** Returns the archive in {@code dataDirectory} and its renamed predecessors. */
     public static List<ArchiveCopy> listArchiveCopies(Path dataDirectory) {
-        return Stream.concat(Stream.of(new ArchiveCopy(dataDirectory.resolve(Archive.DIRECTORY_NAME))), listCorruptArchives(dataDirectory).stream()).toList();
+        return Stream.concat(
+                        Stream.of(new ArchiveCopy(dataDirectory.resolve(Archive.DIRECTORY_NAME))),
+                        listCorruptArchives(dataDirectory).stream())
+                .toList();
     }
 
     private static List<ArchiveCopy> listCorruptArchives(Path dataDirectory) {
         try (Stream<Path> paths = Files.list(dataDirectory)) {
-            return paths.filter(path -> String.valueOf(path.getFileName()).startsWith(QUARANTINE_PREFIX + Archive.DIRECTORY_NAME + "-"))
-                    .sorted().map(ArchiveCopy::new).toList();
+            return paths.filter(path -> String.valueOf(path.getFileName())
+                            .startsWith(QUARANTINE_PREFIX + Archive.DIRECTORY_NAME + "-"))
+                    .sorted()
+                    .map(ArchiveCopy::new)
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e.getMessage(), e);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.RocksDbStore;
+import io.interlock.archive.store.StoreMonitor;
 import io.interlock.core.state.log.EntryContent;
 import java.io.File;
 import java.io.IOException;
@@ -74,7 +75,7 @@ class ReplicaStoresTest {
             store.deleteRange(Keys.ENTRY.createKey(missingVersion), Keys.ENTRY.createKey(missingVersion + 1));
         }
 
-        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(directory, 1);
+        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(directory, 1, StoreMonitor.NONE);
         try (Archive archive = opened.archive()) {
             assertThat(archive.getLastVersion()).isEqualTo(ENTRIES.getLast().networkVersion());
             assertThatThrownBy(() -> opened.verification().get(1, TimeUnit.MINUTES))
@@ -141,6 +142,27 @@ class ReplicaStoresTest {
 
         ReplicaStores.openHistory(directory, RETENTION, Long.MAX_VALUE).close();
         assertThat(directory).isDirectoryContaining("glob:**/corrupt-history-*");
+    }
+
+    @Test
+    void passesWritesAndSyncsOfBothStoresToTheMonitor() {
+        List<String> storeNames = new ArrayList<>();
+        StoreMonitor monitor = new StoreMonitor() {
+            @Override
+            public void runWrite(Path storeDirectory, Runnable write) {
+                storeNames.add(storeDirectory.getFileName().toString());
+                write.run();
+            }
+        };
+
+        try (Archive archive = ReplicaStores.openArchive(directory, monitor).archive();
+                History history = ReplicaStores.openHistory(directory, RETENTION, Long.MAX_VALUE, monitor)) {
+            archive.append(ENTRIES);
+            archive.sync();
+            history.sync();
+        }
+
+        assertThat(storeNames).containsExactly("archive", "archive", "history");
     }
 
     @Test

@@ -1,31 +1,32 @@
 package io.interlock.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+
+import io.interlock.archive.Archive;
+import io.interlock.archive.ArchiveEntry;
+import io.interlock.archive.ReplicaStores;
+import io.interlock.archive.StoredEntry;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.Submission;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.replica.archiving.ArchiveSalvager;
+import io.interlock.replica.archiving.RestorePoint;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.transport.simulation.SimulatedWorld;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import io.interlock.transport.simulation.SimulatedWorld;
-import io.interlock.replica.simulation.SimulatedReplicaGroup;
-import io.interlock.replica.simulation.SimulatedReplica;
-import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.model.Position;
-import io.interlock.core.api.RuleModes;
-import io.interlock.core.api.Submission;
-import io.interlock.core.api.Request;
-import io.interlock.core.model.Action;
-import io.interlock.archive.Archive;
-import io.interlock.archive.StoredEntry;
-import io.interlock.archive.ReplicaStores;
-import io.interlock.archive.ArchiveEntry;
-import io.interlock.replica.archiving.RestorePoint;
-import io.interlock.core.state.log.EntryContent;
-import io.interlock.replica.archiving.ArchiveSalvager;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Simulated replicas with RocksDB archives, which rebuild them from the intact parts of corrupt ones. */
 class ArchiveSalvageTest {
@@ -37,13 +38,21 @@ class ArchiveSalvageTest {
     @Test
     void restoresEveryEntryWhenADifferentBlockIsCorruptOnEachReplica() throws IOException {
         SimulatedWorld world = new SimulatedWorld(1);
-        SimulatedReplicaGroup group = new SimulatedReplicaGroup(world, 3,
-                new TestNetworkBuilder().addBreaker("A.Q0", "A.1", "A.2", Position.OPEN).buildDefinition(), RuleModes.DEFAULTS);
+        SimulatedReplicaGroup group = new SimulatedReplicaGroup(
+                world,
+                3,
+                new TestNetworkBuilder()
+                        .addBreaker("A.Q0", "A.1", "A.2", Position.OPEN)
+                        .buildDefinition(),
+                RuleModes.DEFAULTS);
         group.waitUntil("readiness", group::areAllReady);
         world.runFor(100_000_000);
         for (int index = 0; index < DECISION_COUNT; index++) {
-            group.awaitResult(group.getLeader().getService().submitRequest(
-                    new Submission("alice", new Request.Command("request" + index, "A.Q0", Action.CLOSE, false, null, false))));
+            group.awaitResult(group.getLeader()
+                    .getService()
+                    .submitRequest(new Submission(
+                            "alice",
+                            new Request.Command("request" + index, "A.Q0", Action.CLOSE, false, null, false))));
         }
         world.runFor(1_000_000_000);
         Archive original = group.getLeader().getArchive();
@@ -54,8 +63,12 @@ class ArchiveSalvageTest {
         for (SimulatedReplica replica : group.getReplicas()) {
             Path dataDirectory = directory.resolve(replica.getId());
             writeArchive(dataDirectory, archive -> archive.appendEncoded(original.readEncoded(0, Integer.MAX_VALUE)));
-            intactVersions.add(corruptEntryBlock(dataDirectory, intactVersions.isEmpty() ? 0 : intactVersions.getLast(), lastEntry.networkVersion()));
-            replica.setArchiveOpener(() -> ReplicaStores.openArchive(dataDirectory).archive());
+            intactVersions.add(corruptEntryBlock(
+                    dataDirectory,
+                    intactVersions.isEmpty() ? 0 : intactVersions.getLast(),
+                    lastEntry.networkVersion()));
+            replica.setArchiveOpener(
+                    () -> ReplicaStores.openArchive(dataDirectory).archive());
             replica.start();
             assertThat(dataDirectory).isDirectoryContaining("glob:**/corrupt-archive-*");
         }
@@ -71,8 +84,11 @@ class ArchiveSalvageTest {
 
     @Test
     void salvagesNoEntryThatAForcedRecoveryReplaced() {
-        writeArchive(directory, archive -> LongStream.rangeClosed(1, 9)
-                .forEach(version -> archive.append(List.of(new ArchiveEntry(version, 0, null, List.of(), null)))));
+        writeArchive(
+                directory,
+                archive -> LongStream.rangeClosed(1, 9)
+                        .forEach(version ->
+                                archive.append(List.of(new ArchiveEntry(version, 0, null, List.of(), null)))));
         RestorePoint restore = new RestorePoint(5, 6, new EntryContent.Restore(2, ""));
 
         assertThat(findIntactVersion(directory, List.of(), 9)).isEqualTo(9);
@@ -107,6 +123,7 @@ class ArchiveSalvageTest {
     }
 
     private static long findIntactVersion(Path dataDirectory, List<RestorePoint> restores, long lastVersion) {
-        return new ArchiveSalvager(ReplicaStores.listArchiveCopies(dataDirectory), restores, lastVersion).readSuccessors(StoredEntry.ORIGIN, entries -> {});
+        return new ArchiveSalvager(ReplicaStores.listArchiveCopies(dataDirectory), restores, lastVersion)
+                .readSuccessors(StoredEntry.ORIGIN, entries -> {});
     }
 }

@@ -50,8 +50,8 @@ class FormatUpgradeTest {
         List<ReplicationStatus.Member> members = Stream.of("r1", "r2", "r3", "r4")
                 .map(id -> new ReplicationStatus.Member(id, id, !id.equals("r4"), 0))
                 .toList();
-        ReplicationStatus status =
-                new ReplicationStatus("r1", 1, ReplicationStatus.Role.LEADER, 1, "r1", true, "", 0, 0, 0, 0, 0, members);
+        ReplicationStatus status = new ReplicationStatus(
+                "r1", 1, ReplicationStatus.Role.LEADER, 1, "r1", true, "", 0, 0, 0, 0, 0, members);
         long nowNs = SECONDS.toNanos(2);
         PeerLevels levels = new PeerLevels();
         levels.recordLevel("r2", FormatLevel.NEWEST, nowNs);

@@ -1,17 +1,17 @@
 package io.interlock.deployment;
 
-import io.interlock.replication.storage.StoredState;
-import io.interlock.replica.commit.ReplicaSnapshot;
-import io.interlock.replica.archiving.ArchiveSalvager;
-import io.interlock.archive.ReplicaStores;
-import io.interlock.archive.StoredEntry;
-import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
+import io.interlock.archive.ReplicaStores;
+import io.interlock.archive.StoredEntry;
 import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.FileAccess;
+import io.interlock.replica.archiving.ArchiveSalvager;
+import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.replication.consensus.ReplicatedLogs;
+import io.interlock.replication.storage.StoredState;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,12 +62,19 @@ public final class ClusterRecovery {
             return;
         }
         ReplicaSnapshot snapshot = BinaryCodec.decode(state, ReplicaSnapshot.class);
-        long intactVersion = new ArchiveSalvager(ReplicaStores.listArchiveCopies(replica.dataDirectory()), snapshot.restores(), snapshot.archivedVersion())
+        long intactVersion = new ArchiveSalvager(
+                        ReplicaStores.listArchiveCopies(replica.dataDirectory()),
+                        snapshot.restores(),
+                        snapshot.archivedVersion())
                 .readSuccessors(StoredEntry.ORIGIN, entries -> {});
         if (intactVersion < snapshot.archivedVersion()) {
             throw new InvalidInputException(
                     "the archive of %s is intact up to network version %d, but its log needs %d; copy the archive directory of another stopped survivor to %s, or recover that survivor, or restore a backup"
-                            .formatted(replica.id(), intactVersion, snapshot.archivedVersion(), replica.dataDirectory().resolve("corrupt-archive-peer")));
+                            .formatted(
+                                    replica.id(),
+                                    intactVersion,
+                                    snapshot.archivedVersion(),
+                                    replica.dataDirectory().resolve("corrupt-archive-peer")));
         }
     }
 

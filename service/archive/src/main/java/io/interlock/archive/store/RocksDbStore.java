@@ -86,6 +86,7 @@ public final class RocksDbStore implements KeyValueStore {
     private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
     private final RocksDB database;
+    private volatile StoreMonitor monitor = StoreMonitor.NONE;
 
     /** How the rows of a store are read, which selects the layout of its new files. */
     public enum Access {
@@ -103,7 +104,8 @@ public final class RocksDbStore implements KeyValueStore {
     }
 
     private RocksDbStore(Path directory, boolean isReadOnly, boolean isStrict, Access access) {
-        options.setParanoidChecks(isStrict).setCompressionType(access.compression)
+        options.setParanoidChecks(isStrict)
+                .setCompressionType(access.compression)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(Shared.CACHE)
                         .setBlockSize(access.blockBytes)
@@ -154,6 +156,10 @@ public final class RocksDbStore implements KeyValueStore {
         return new RocksDbStore(directory, true, false, Access.LOOKUPS);
     }
 
+    public void setMonitor(StoreMonitor newMonitor) {
+        monitor = newMonitor;
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
         byte[][] result = new byte[1][];
@@ -166,7 +172,7 @@ public final class RocksDbStore implements KeyValueStore {
         // The memtable searches from its last insertion. The sort is stable, so the last value of a key still wins.
         List<Row> sortedRows = new ArrayList<>(rows);
         sortedRows.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-        runOperation(() -> {
+        runWrite(() -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions()) {
                 for (Row row : sortedRows) {
@@ -200,14 +206,14 @@ public final class RocksDbStore implements KeyValueStore {
 
     @Override
     public void deleteRange(byte[] lowKey, byte[] highKey) {
-        runOperation(() -> database.deleteRange(lowKey, highKey));
+        runWrite(() -> database.deleteRange(lowKey, highKey));
     }
 
     /** A range deletion alone frees no file before a compaction reaches it. */
     @Override
     public void purgeRange(byte[] lowKey, byte[] highKey) {
         KeyValueStore.super.purgeRange(lowKey, highKey);
-        runOperation(
+        runWrite(
                 () -> database.deleteFilesInRanges(database.getDefaultColumnFamily(), List.of(lowKey, highKey), false));
     }
 
@@ -258,7 +264,7 @@ public final class RocksDbStore implements KeyValueStore {
         return sizeBytes[0];
     }
 
-    /** Makes the next {@link #open} fail, and returns {@code corruption}. */
+    /** Makes the next {@link #open} fail, notifies the monitor, and returns {@code corruption}. */
     public CorruptStoreException markCorrupt(CorruptStoreException corruption) {
         if (!isReadOnly) {
             try {
@@ -267,6 +273,7 @@ public final class RocksDbStore implements KeyValueStore {
                 corruption.addSuppressed(e);
             }
         }
+        monitor.onCorruption(corruption);
         return corruption;
     }
 
@@ -276,7 +283,7 @@ public final class RocksDbStore implements KeyValueStore {
 
     @Override
     public void sync() {
-        runOperation(database::syncWal);
+        runWrite(database::syncWal);
     }
 
     @Override
@@ -292,6 +299,10 @@ public final class RocksDbStore implements KeyValueStore {
 
     private interface Operation {
         void run() throws RocksDBException;
+    }
+
+    private void runWrite(Operation operation) {
+        monitor.runWrite(directory, () -> runOperation(operation));
     }
 
     private void runOperation(Operation operation) {

@@ -1,9 +1,9 @@
 package io.interlock.replica.archiving;
 
-import io.interlock.archive.StoredEntry;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.StoredEntry;
 import io.interlock.replica.peer.PeerChannel;
 import io.interlock.replica.peer.PeerMessage.ArchiveRequest;
 import io.interlock.replica.peer.PeerMessage.ArchiveResponse;
@@ -105,8 +105,10 @@ public final class ArchiveCopier {
     }
 
     private void salvageAndRequestChunk() {
-        salvager.readSuccessors(archive.getLastEntry(),
-                entries -> archive.appendEncoded(entries.stream().map(StoredEntry::payload).toList()));
+        salvager.readSuccessors(
+                archive.getLastEntry(),
+                entries -> archive.appendEncoded(
+                        entries.stream().map(StoredEntry::payload).toList()));
         loop.execute(this::requestChunk);
     }
 

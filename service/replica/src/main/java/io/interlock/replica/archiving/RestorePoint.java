@@ -1,9 +1,9 @@
 package io.interlock.replica.archiving;
 
-import org.jspecify.annotations.Nullable;
 import io.interlock.archive.Archive;
 import io.interlock.archive.StoredEntry;
 import io.interlock.core.state.log.EntryContent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a restore or a forced recovery started a new history.

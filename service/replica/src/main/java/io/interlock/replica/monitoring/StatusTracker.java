@@ -181,7 +181,8 @@ public final class StatusTracker implements CommitListener {
                 replication.leaderId(),
                 replication.term(),
                 replication.incarnation(),
- replication.lastTerm(), replication.lastIndex(),
+                replication.lastTerm(),
+                replication.lastIndex(),
                 unreadiness.isEmpty() && (startUpTask.isEmpty() || hasSeenOutage),
                 hasQuorum,
                 Stream.of(unreadiness, startUpTask, replication.detail())

@@ -220,6 +220,12 @@ final class LocalReplicaService implements ReplicaService {
 
     /** A user is reported as unknown only after a linearizable read, because it may have just been created. */
     private CompletableFuture<Optional<User>> findEnabledUser(Function<UserDirectory, Optional<User>> lookup) {
+        if (context.committed().getPublishedModel() == null) {
+            // Without a state no user can read the status, so this error carries its detail, as the readiness probe
+            // does.
+            return CompletableFuture.failedFuture(ServiceException.createUnavailable(
+                    "This replica is not ready: " + getStatus().detail()));
+        }
         Function<UserDirectory, Optional<User>> enabledLookup =
                 lookup.andThen(user -> user.filter(found -> !found.disabled()));
         Optional<User> user = enabledLookup.apply(context.committed().getPublishedUsers());

@@ -354,10 +354,11 @@ public final class Replica implements LogListener {
             case PeerMessage.ArchiveRequest request -> {
                 // Until this replica has applied the latest restore, its archive may end with replaced entries.
                 StateSummary state = context.committed().getAppliedSummary();
-                if (archiveCopier.isCopying() || (state.model() != null
-                        && (request.lastVersion() <= state.version()
-                                || state.incarnation()
-                                        == environment.log().getStatus().incarnation()))) {
+                if (archiveCopier.isCopying()
+                        || (state.model() != null
+                                && (request.lastVersion() <= state.version()
+                                        || state.incarnation()
+                                                == environment.log().getStatus().incarnation()))) {
                     archiveCopier.handleRequest(senderId, request);
                 }
             }

@@ -1,6 +1,5 @@
 package io.interlock.replica.simulation;
 
-import java.util.function.Supplier;
 import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
 import io.interlock.archive.History;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A machine with a disk, on which the production replica and its log run in simulated processes. */

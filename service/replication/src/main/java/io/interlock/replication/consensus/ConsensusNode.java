@@ -34,11 +34,13 @@ import io.interlock.replication.storage.GroupCommitLog;
 import io.interlock.replication.storage.OpenStorage;
 import io.interlock.replication.storage.StorageTask;
 import io.interlock.replication.storage.StoredState;
+import io.interlock.replication.storage.WriteWatchdog;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,8 @@ final class ConsensusNode implements PeerListener {
     private final ApplicationDriver application;
     private final StatusReporter statusReporter;
 
+    private final WriteWatchdog backgroundWrites = new WriteWatchdog();
+    private final Consumer<Throwable> storageFailureHandler;
     private Cancellable ticker = () -> {};
     private @Nullable Leadership leadership;
     private int announcedTerm;
@@ -88,14 +92,16 @@ final class ConsensusNode implements PeerListener {
         this.loop = environment.consensusLoop();
         this.failures = failures;
         this.bootNonce = environment.random().nextLong();
-        Consumer<Throwable> storageFailureHandler =
+        Executor backgroundExecutor = backgroundWrites.wrapExecutor(
+                environment.backgroundExecutor(), "an access to a snapshot or spare segment");
+        storageFailureHandler =
                 failure -> failures.reportFailure("the storage " + environment.storage() + " failed", failure);
         durableLog = new GroupCommitLog(
                 storage.logWriter(),
                 stored.getHardState(),
                 this::submitEvent,
                 environment.logExecutor(),
-                environment.backgroundExecutor(),
+                backgroundExecutor,
                 storageFailureHandler);
         raft = new RaftCore(
                 stored,
@@ -117,7 +123,7 @@ final class ConsensusNode implements PeerListener {
                 storage.logWriter(),
                 stored.getSnapshot().index(),
                 this::submitEvent,
-                task -> StorageTask.submit(environment.backgroundExecutor(), storageFailureHandler, task));
+                task -> StorageTask.submit(backgroundExecutor, storageFailureHandler, task));
         application = new ApplicationDriver(
                 environment.applicationLoop(), loop::getMonotonicTimeNs, listener, failures, snapshots::saveSnapshot);
         statusReporter = new StatusReporter(raft, durableLog, network, quorums, application, snapshots);
@@ -300,6 +306,7 @@ final class ConsensusNode implements PeerListener {
         network.setAddresses(raft.getLog().getCluster().addresses());
         network.onTick();
         durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);
+        backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);
         elections.onTick();
         readIndexes.onTick();
         if (leadership != null) {

@@ -1,9 +1,9 @@
 package io.interlock.replication.storage;
 
-import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Snapshot;
 import java.io.IOException;
@@ -98,7 +98,9 @@ public final class StoredState {
     }
 
     public LogPosition getLastPosition() {
-        return entries.isEmpty() ? new LogPosition(snapshot.term(), snapshot.index()) : new LogPosition(entries.getLast().term(), entries.getLast().index());
+        return entries.isEmpty()
+                ? new LogPosition(snapshot.term(), snapshot.index())
+                : new LogPosition(entries.getLast().term(), entries.getLast().index());
     }
 
     /** Returns the consecutive entries that follow the snapshot. */

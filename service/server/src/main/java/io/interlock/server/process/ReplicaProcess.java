@@ -13,6 +13,7 @@ import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
+import io.interlock.replica.monitoring.StoreWatchdog;
 import io.interlock.replica.node.Replica;
 import io.interlock.replication.DivergedLogException;
 import io.interlock.replication.ReplicatedLog;
@@ -38,6 +39,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -56,6 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProcess.class);
     private static final long SHUTDOWN_STEP_TIMEOUT_SECONDS = 2;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     /** Archiving, a snapshot, two model compilations, the alarm scan and shadow observations can run at once. */
     private static final int BACKGROUND_THREAD_COUNT = 6;
@@ -71,6 +74,7 @@ public final class ReplicaProcess implements AutoCloseable {
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
+    private final StoreWatchdog storeWatchdog = new StoreWatchdog(this::reportFatalError);
 
     /** Exists once the log is known to have diverged. Raft could take such a log for a prefix of the leader's. */
     private final Path divergenceMarker;
@@ -100,11 +104,25 @@ public final class ReplicaProcess implements AutoCloseable {
     @Override
     public synchronized void close() {
         while (!resources.isEmpty()) {
+            closeResource(resources.removeLast(), CLOSE_TIMEOUT);
+        }
+    }
+
+    /** Abandons {@code resource} after {@code timeout}: closing a store waits for its writes, which a hung disk never ends. */
+    static void closeResource(AutoCloseable resource, Duration timeout) {
+        Thread thread = Thread.ofPlatform().name("shutdown-step").daemon().start(() -> {
             try {
-                resources.removeLast().close();
+                resource.close();
             } catch (Exception e) {
                 LOGGER.warn("A shutdown step failed: {}", e.toString());
             }
+        });
+        try {
+            if (!thread.join(timeout)) {
+                LOGGER.warn("Closing {} timed out after {} ms", resource, timeout.toMillis());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
@@ -123,7 +141,7 @@ public final class ReplicaProcess implements AutoCloseable {
         CompletableFuture<Network> network =
                 CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory());
+        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory(), storeWatchdog);
         ReplicaEnvironment environment =
                 createEnvironment(configuration, addResource(opened.archive()), models, network, registry);
         new JvmMemoryMetrics().bindTo(registry);
@@ -161,7 +179,8 @@ public final class ReplicaProcess implements AutoCloseable {
         History history = addResource(ReplicaStores.openHistory(
                 configuration.dataDirectory(),
                 configuration.getHistoryRetention(),
-                configuration.computeHistoryMaxBytes()));
+                configuration.computeHistoryMaxBytes(),
+                storeWatchdog));
         Network network = awaitResult(pendingNetwork);
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
@@ -186,6 +205,7 @@ public final class ReplicaProcess implements AutoCloseable {
                         network,
                         configuration.createLogStorage(),
                         new SecureRandom()));
+        storeWatchdog.startChecks(consensusLoop, replicationSettings.leaderTimeoutMs());
         StateLoopWatchdog.start(
                 consensusLoop,
                 stateLoop,

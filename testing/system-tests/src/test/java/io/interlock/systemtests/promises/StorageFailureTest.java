@@ -1,24 +1,27 @@
 package io.interlock.systemtests.promises;
 
+import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.extension.ExtendWith;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import io.interlock.systemtests.harness.ClusterLogReporter;
-import io.interlock.systemtests.harness.TestCluster;
+
 import io.interlock.client.ServiceStatus;
-import io.interlock.systemtests.harness.Cli;
 import io.interlock.core.api.Decision;
 import io.interlock.core.model.Action;
-import io.interlock.protocol.codec.FileAccess;
 import io.interlock.deployment.ClusterRecovery;
+import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.server.process.ReplicaConfiguration;
+import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
+import io.interlock.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Forced recovery and damaged stores, on real processes. */
 @ExtendWith(ClusterLogReporter.class)
@@ -29,16 +32,24 @@ class StorageFailureTest {
     @Test
     void showsTheEndOfTheLogOfASurvivorThatHasAppliedOnlyItsSnapshot() {
         try (TestCluster cluster = startCluster()) {
-            ServiceStatus before = cluster.openSession("operator1", "r1").getStatus().join();
+            ServiceStatus before =
+                    cluster.openSession("operator1", "r1").getStatus().join();
             cluster.waitForReplication();
             cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).kill());
 
-            String output = Cli.runSuccessfully("recover", "--config", directory.resolve("r1/replica.json"), "--dry-run");
+            String output =
+                    Cli.runSuccessfully("recover", "--config", directory.resolve("r1/replica.json"), "--dry-run");
             cluster.getProcess("r1").restart();
-            ServiceStatus after = await().atMost(Duration.ofMinutes(1)).ignoreExceptions()
-                    .until(() -> cluster.openSession("operator1", "r1").getStatus().join(), status -> status.lastLogIndex() > 0);
+            ServiceStatus after = waitUntil(
+                    () -> cluster.openSession("operator1", "r1")
+                            .getStatus()
+                            .exceptionally(error -> null)
+                            .join(),
+                    status -> status != null && status.lastLogIndex() > 0);
 
-            assertThat(after.lastLogIndex()).isGreaterThanOrEqualTo(before.lastLogIndex()).isGreaterThan(1);
+            assertThat(after.lastLogIndex())
+                    .isGreaterThanOrEqualTo(before.lastLogIndex())
+                    .isGreaterThan(1);
             assertThat(output).contains("term " + after.lastLogTerm() + ", index " + after.lastLogIndex() + ".");
             assertThat(after.role()).isEqualTo("SUSPECT");
         }
@@ -47,15 +58,27 @@ class StorageFailureTest {
     @Test
     void refusesForcedRecoveryUntilTheSurvivorHasACompleteArchive() throws IOException {
         try (TestCluster cluster = startCluster()) {
-            Decision decision = cluster.openSession("operator1").requestPermit("F.spare1", Action.CLOSE).join();
+            Decision decision = cluster.openSession("operator1")
+                    .requestPermit("F.spare1", Action.CLOSE)
+                    .join();
             cluster.waitForReplication();
             Path backupFile = directory.resolve("backup");
-            Cli.runSuccessfully("backup", "--cluster", directory.resolve("cluster.json"), "--user", "admin1", "--output", backupFile);
+            Cli.runSuccessfully(
+                    "backup",
+                    "--cluster",
+                    directory.resolve("cluster.json"),
+                    "--user",
+                    "admin1",
+                    "--output",
+                    backupFile);
             cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).kill());
             cluster.getReplicaIds().forEach(id -> FileAccess.deleteRecursively(directory.resolve(id + "/data")));
             // After a restore, only the archive holds the decision.
-            ClusterRecovery.restoreBackup(backupFile, cluster.getReplicaIds().stream()
-                    .map(id -> Json.read(directory.resolve(id + "/replica.json"), ReplicaConfiguration.class)).toList());
+            ClusterRecovery.restoreBackup(
+                    backupFile,
+                    cluster.getReplicaIds().stream()
+                            .map(id -> Json.read(directory.resolve(id + "/replica.json"), ReplicaConfiguration.class))
+                            .toList());
             FileAccess.deleteRecursively(directory.resolve("r1/data/archive"));
             Object[] arguments = {"recover", "--config", directory.resolve("r1/replica.json"), "--accept-data-loss"};
 
@@ -65,13 +88,65 @@ class StorageFailureTest {
 
             Files.move(directory.resolve("r2/data/archive"), directory.resolve("r1/data/corrupt-archive-peer"));
             Cli.runSuccessfully(arguments);
-            cluster.getProcess("r1").restart();
+            Stream.of("r2/data", "r3/data").map(directory::resolve).forEach(FileAccess::deleteRecursively);
+            cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).restart());
             cluster.getLocalCluster().waitUntilReady("r1");
-            assertThat(cluster.openSession("operator1", "r1").getDecision(decision.decisionId()).join().permitId()).isEqualTo(decision.permitId());
+            assertThat(cluster.openSession("operator1", "r1")
+                            .getDecision(decision.decisionId())
+                            .join()
+                            .permitId())
+                    .isEqualTo(decision.permitId());
         }
     }
 
+    @Test
+    void stopsAReplicaThatReadsACorruptArchiveAndRebuildsItAtTheNextStart() throws IOException {
+        try (TestCluster cluster = startCluster()) {
+            Decision decision = cluster.openSession("operator1")
+                    .requestPermit("F.spare1", Action.CLOSE)
+                    .join();
+            // These fill blocks that no lookup puts into the cache.
+            for (int index = 0; index < 200; index++) {
+                cluster.openSession("operator1")
+                        .requestPermit("F.spare1", Action.CLOSE)
+                        .join();
+            }
+            // The snapshot of a backup syncs the archive, and the restart moves its rows to a table file.
+            assertThat(tryBackup(cluster)).isTrue();
+            cluster.getProcess("r1").kill();
+            cluster.getProcess("r1").restart();
+            cluster.getLocalCluster().waitUntilReady("r1");
+
+            try (var files = Files.newDirectoryStream(directory.resolve("r1/data/archive"), "*.sst")) {
+                for (Path file : files) {
+                    Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+                }
+            }
+            assertThat(tryBackup(cluster)).isFalse();
+
+            waitUntil(() -> !cluster.getProcess("r1").isAlive());
+            cluster.getProcess("r1").restart();
+            cluster.getLocalCluster().waitUntilReady("r1");
+            assertThat(cluster.openSession("operator1", "r1")
+                            .getDecision(decision.decisionId())
+                            .join()
+                            .permitId())
+                    .isEqualTo(decision.permitId());
+        }
+    }
+
+    private static boolean tryBackup(TestCluster cluster) {
+        return cluster.openSession("admin1", "r1")
+                .getAdministration()
+                .downloadBackup(OutputStream.nullOutputStream())
+                .handle((ignored, error) -> error == null)
+                .join();
+    }
+
     private TestCluster startCluster() {
-        return TestCluster.start(directory, PromiseGrid.buildModel(), options -> options.withManualField(true).withReplicas(3));
+        return TestCluster.start(
+                directory,
+                PromiseGrid.buildModel(),
+                options -> options.withManualField(true).withReplicas(3));
     }
 }

@@ -40,7 +40,10 @@ public final class StatusCommand extends ClientCommand {
             .addColumn("ROLE", report -> report.getField(ServiceStatus::role))
             .addColumn("READY", ReplicaReport::isReady)
             .addColumn("VERSION", report -> report.getField(ServiceStatus::networkVersion))
-.addColumn("LOG TERM:INDEX", report -> report.getField(status -> status.lastLogIndex() == 0 ? "-" : status.lastLogTerm() + ":" + status.lastLogIndex()))
+            .addColumn(
+                    "LOG TERM:INDEX",
+                    report -> report.getField(status ->
+                            status.lastLogIndex() == 0 ? "-" : status.lastLogTerm() + ":" + status.lastLogIndex()))
             .addColumn(
                     "FRESH STATIONS",
                     report -> report.getField(status -> status.freshStationCount() + "/" + status.stationCount()))

@@ -1,11 +1,11 @@
 package io.interlock.cli.deployment;
 
-import io.interlock.replication.storage.StoredState;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.core.InvalidInputException;
 import io.interlock.deployment.ClusterRecovery;
 import io.interlock.protocol.codec.Json;
+import io.interlock.replication.storage.StoredState;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -29,7 +29,10 @@ public final class RecoverCommand implements Subcommand {
             description = "Confirms that decisions which only other replicas hold are lost.")
     boolean isConfirmed;
 
-    @Option(names = "--dry-run", description = "Print where the log ends and check the archive, without changing them. Recover the survivor with the highest incarnation, then term, then index.")
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Print where the log ends and check the archive, without changing them. Recover the survivor with the highest incarnation, then term, then index.")
     boolean isDryRun;
 
     @Override
@@ -37,8 +40,10 @@ public final class RecoverCommand implements Subcommand {
         if (isDryRun) {
             ReplicaConfiguration replica = Json.read(configurationFile, ReplicaConfiguration.class);
             StoredState log = ClusterRecovery.inspectLog(replica);
-            System.out.println("The log of " + replica.id() + " ends at incarnation " + log.getHardState().incarnation()
-                    + ", term " + log.getLastPosition().term() + ", index " + log.getLastPosition().index() + ".");
+            System.out.println("The log of " + replica.id() + " ends at incarnation "
+                    + log.getHardState().incarnation() + ", term "
+                    + log.getLastPosition().term() + ", index "
+                    + log.getLastPosition().index() + ".");
             ClusterRecovery.checkArchive(replica, log);
             return 0;
         }
@@ -47,8 +52,9 @@ public final class RecoverCommand implements Subcommand {
                     "decisions that only other replicas hold would be lost; stop all replicas, find the survivor with the latest log with --dry-run, then pass --accept-data-loss");
         }
         long incarnation = ClusterRecovery.forceRecovery(Json.read(configurationFile, ReplicaConfiguration.class));
-        System.out.println("Recovered as incarnation " + incarnation
-                + ". Start this replica, then the others with empty data directories. Move their old ones away and keep them.");
+        System.out.println(
+                "Recovered as incarnation " + incarnation
+                        + ". Start this replica, then the others with empty data directories. Move their old ones away and keep them.");
         return 0;
     }
 }
