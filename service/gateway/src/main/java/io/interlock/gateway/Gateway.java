@@ -10,6 +10,7 @@ import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
@@ -65,12 +66,15 @@ public final class Gateway implements AutoCloseable {
                 StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
         uplink.addListener(diagnoses);
+        CommandObservers commandObservers = new CommandObservers();
+        uplink.addListener(commandObservers);
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
                 queue,
                 uplink.getAlarms(),
                 diagnoses,
+                commandObservers,
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);

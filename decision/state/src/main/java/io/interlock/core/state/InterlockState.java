@@ -289,6 +289,7 @@ public final class InterlockState implements OrderContext {
     public List<Permit> getOutstandingPermits() {
         return getTables().permits().getPermits().stream()
                 .map(TrackedPermit::getPermit)
+                .filter(permit -> permit.state().isOutstanding())
                 .toList();
     }
 
@@ -296,6 +297,7 @@ public final class InterlockState implements OrderContext {
         return getTables().permits().size();
     }
 
+    /** Also finds a COMPLETED or RELEASED permit whose command can still move its device. */
     @Override
     public @Nullable Permit findOutstandingPermit(String permitId) {
         TrackedPermit tracked = getTables().permits().findPermit(permitId);
@@ -305,6 +307,7 @@ public final class InterlockState implements OrderContext {
     /** Returns the dispatched commands without a result. Delivering one again makes its station repeat its status. */
     public List<FieldCommand> getUnresolvedCommands() {
         return getTables().permits().getPermitsInField().stream()
+                .filter(tracked -> tracked.getPermit().state().isInField())
                 .map(tracked -> tracked.getDelivery().command())
                 .toList();
     }

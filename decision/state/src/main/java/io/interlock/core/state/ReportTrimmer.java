@@ -3,6 +3,7 @@ package io.interlock.core.state;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
@@ -97,7 +98,9 @@ final class ReportTrimmer {
             Permit permit = usesSnapshot || command.sequence() > fromSequence
                     ? state.findOutstandingPermit(command.permitId())
                     : null;
-            if (permit != null && permit.state().isInField() && permit.station().equals(report.station())) {
+            if (permit != null
+                    && permit.state() != PermitState.ISSUED
+                    && permit.station().equals(report.station())) {
                 commands.add(command);
             }
         }

@@ -148,7 +148,9 @@ final class TelemetryFilter {
             int station, StationStream stream, StationReport report, boolean hasGap) {
         Watermark watermark = findNewerWatermark(stream, report);
         boolean isSameEpoch = stream.hasEpoch(report.epoch());
-        if (report.snapshot() != null) {
+        // Only a snapshot clears a pending device, and the gateway that reported it may have failed.
+        if (report.snapshot() != null
+                || (!report.commands().isEmpty() && !stream.pendingDevices().isEmpty())) {
             dueSnapshots.add(report.station());
         }
         // A followed gateway has a stream of its own, which no other can continue.

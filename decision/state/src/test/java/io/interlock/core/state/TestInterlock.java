@@ -300,6 +300,17 @@ public final class TestInterlock implements ArchiveLookup {
         sendReports("g1", createReport(station, null, List.of(), List.of(command)));
     }
 
+    public TelemetryResult reportAcknowledgement(Decision decision, boolean isPending, Boolean explainsMovement) {
+        CommandReport command = new CommandReport(
+                sequences.getOrDefault(decision.station(), 0L) + 1,
+                decision.permitId(),
+                CommandStatus.ACKNOWLEDGED,
+                "",
+                isPending,
+                explainsMovement);
+        return sendReports("g1", createReport(decision.station(), null, List.of(), List.of(command)));
+    }
+
     /** Acknowledges a dispatched command and moves its device. */
     public void executeInField(Decision decision) {
         assertThat(decision.outcome()).as("%s", decision.reasons()).isEqualTo(Outcome.DISPATCHED);

@@ -2,6 +2,7 @@ package io.interlock.gateway.iec104;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.gateway.iec104.SwitchOperation.Phase;
 import io.interlock.iec104.asdu.Asdu;
 import java.util.ArrayDeque;
@@ -26,7 +27,7 @@ final class CommandSequencer {
     private final SequencedMap<String, SwitchOperation> operationsByPermit = new LinkedHashMap<>();
     private final Deque<SwitchOperation> waiting = new ArrayDeque<>();
 
-    /** The operations that have sent a frame and have no result, oldest first. */
+    /** The operations that have sent a frame and have not ended, oldest first. */
     private final List<SwitchOperation> unresolved = new ArrayList<>();
 
     private long latestEvictedDeadlineMs = Long.MIN_VALUE;
@@ -44,11 +45,14 @@ final class CommandSequencer {
         } else if (command.deadlineStationClockMs() <= latestEvictedDeadlineMs) {
             station.getStream()
                     .appendCommandStatus(
-                            command.permitId(),
-                            command.device(),
-                            CommandStatus.UNKNOWN,
-                            false,
-                            "the gateway no longer has a record of the command");
+                            new CommandReport(
+                                    station.getStream().getSequence() + 1,
+                                    command.permitId(),
+                                    CommandStatus.UNKNOWN,
+                                    "the gateway no longer has a record of the command",
+                                    false,
+                                    false),
+                            command.device());
         } else {
             SwitchOperation operation = new SwitchOperation(command, operatingTimeMs, scadaFrames, station, sender);
             operationsByPermit.put(command.permitId(), operation);
@@ -85,7 +89,9 @@ final class CommandSequencer {
                 .filter(operation -> operation.matchesResponse(response))
                 .toList();
         for (SwitchOperation operation : candidates.reversed()) {
-            if (operation.acceptResponse(response, candidates.size() > 1, nowMs)) {
+            boolean isAmbiguous =
+                    candidates.stream().anyMatch(other -> !other.equals(operation) && other.mayAwaitConfirmation());
+            if (operation.acceptResponse(response, isAmbiguous, nowMs)) {
                 break;
             }
         }

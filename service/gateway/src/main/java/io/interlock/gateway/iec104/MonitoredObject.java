@@ -39,6 +39,7 @@ final class MonitoredObject {
     private boolean hasDataSincePoll;
     private boolean isAwaitingReply;
     private boolean isMissing;
+    private int pollCount;
     private int openReportCount;
     private int closedReportCount;
     private @Nullable AsduType unexpectedType;
@@ -89,7 +90,13 @@ final class MonitoredObject {
         return unexpectedType == null ? ValueDecoder.decodeValue(point, type, object) : badQuality;
     }
 
+    /** Returns the number of polls that were started for this object. */
+    int getPollCount() {
+        return pollCount;
+    }
+
     void startPoll() {
+        pollCount++;
         hasDataSincePoll = false;
         isAwaitingReply = true;
     }

@@ -48,7 +48,8 @@ final class StationDialer implements Cancellable {
         this.outstation = outstation;
         this.network = network;
         monitors = outstation.stations().stream()
-                .map(station -> new StationMonitor(station, loop, context.alarms(), context.diagnoses()))
+                .map(station -> new StationMonitor(
+                        station, loop, context.alarms(), context.diagnoses(), context.commandObservers()))
                 .toList();
         listener = driver.listenerFactory().createListener(outstation, context, loop);
     }

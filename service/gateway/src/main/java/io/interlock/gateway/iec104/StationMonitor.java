@@ -8,6 +8,7 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.GatewayAlarms;
+import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.InformationObject;
@@ -49,6 +50,7 @@ final class StationMonitor {
     private final EventLoop loop;
     private final GatewayAlarms alarms;
     private final DiagnosisReporter reporter;
+    private final RecentCommands recentCommands;
     private final Map<ObjectKey, UnconfirmedEvent> events = new LinkedHashMap<>();
 
     /** When each object last changed on the current connection. Another gateway's event of such an object may be older. */
@@ -67,7 +69,12 @@ final class StationMonitor {
 
     private record ObjectKey(String point, int address) {}
 
-    StationMonitor(ConfiguredStation station, EventLoop loop, GatewayAlarms alarms, DiagnosisReporter reporter) {
+    StationMonitor(
+            ConfiguredStation station,
+            EventLoop loop,
+            GatewayAlarms alarms,
+            DiagnosisReporter reporter,
+            CommandObservers commandObservers) {
         this.station = station;
         this.loop = loop;
         this.alarms = alarms;
@@ -77,11 +84,19 @@ final class StationMonitor {
             point.listMonitoredAddresses()
                     .forEach(address -> events.put(new ObjectKey(point.point(), address), new UnconfirmedEvent()));
         }
+        recentCommands = new RecentCommands(station.settings().getMaxCommandDelayMs());
+        commandObservers.setObserver(
+                station.getId(),
+                delivery -> loop.execute(() -> recentCommands.addCommand(delivery, loop.getMonotonicTimeNs())));
         reporter.addEventListener(station.getId(), received -> loop.execute(() -> adoptEvents(received)));
     }
 
     ConfiguredStation getStation() {
         return station;
+    }
+
+    RecentCommands getRecentCommands() {
+        return recentCommands;
     }
 
     UnconfirmedEvent getEvent(String point, int address) {

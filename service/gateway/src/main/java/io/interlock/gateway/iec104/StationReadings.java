@@ -3,6 +3,9 @@ package io.interlock.gateway.iec104;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.model.Action;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +35,10 @@ final class StationReadings {
     private final Map<String, Point> pointsById = new HashMap<>();
     private final List<MonitoredObject> objects = new ArrayList<>();
     private final Map<Integer, Long> pollTimesNsByCommonAddress = new HashMap<>();
+    private final Map<String, IntConsumer> valueListenersByPoint = new HashMap<>();
     private final int commonAddressCount;
     private ChangeStream stream;
+    private long lastPollStationClockMs;
     private @Nullable String pointProblem;
 
     /** When the last event arrived that preceded the first poll of a stream, until the station is idle. */
@@ -121,8 +127,30 @@ final class StationReadings {
         objects.stream().filter(object -> object.hasEvent(event)).forEach(MonitoredObject::applyAdoptedEvent);
     }
 
+    /** Returns a test for whether a poll of {@code pointId} has started since this call. */
+    BooleanSupplier watchPolls(String pointId) {
+        MonitoredObject object =
+                requireNonNull(pointsById.get(pointId)).objects().getFirst();
+        int pollCount = object.getPollCount();
+        return () -> object.getPollCount() != pollCount;
+    }
+
+    boolean isFresh(long stationClockMs) {
+        return stationClockMs - lastPollStationClockMs <= StationLink.MAX_AGE_MS;
+    }
+
+    /** Replaces the listener that gets each new raw value of {@code pointId} before the stream does. */
+    void setValueListener(String pointId, IntConsumer listener) {
+        valueListenersByPoint.put(pointId, listener);
+    }
+
     void publishPoint(int index) {
-        stream.appendUpdate(index, points.get(index).getRawValue());
+        Point point = points.get(index);
+        IntConsumer listener = valueListenersByPoint.get(point.addresses().point());
+        if (listener != null) {
+            listener.accept(point.getRawValue());
+        }
+        stream.appendUpdate(index, point.getRawValue());
     }
 
     /**
@@ -146,6 +174,11 @@ final class StationReadings {
     /** Records a complete poll. The station is as fresh as the oldest poll of its common addresses. */
     void advanceWatermark(int commonAddress, long sendTimeNs, LongUnaryOperator toStationClockMs) {
         pollTimesNsByCommonAddress.put(commonAddress, sendTimeNs);
+        lastPollStationClockMs = toStationClockMs.applyAsLong(sendTimeNs);
+        RecentCommands recentCommands = monitor.getRecentCommands();
+        recentCommands.applyPoll(sendTimeNs, command -> showsEndOfCommand(command, commonAddress));
+        stream.setInheritedPendingDevices(
+                recentCommands.listDevicesBefore(stream.getHeader().incarnation()));
         if (hasWatermark()) {
             long freshAtNs = Collections.min(pollTimesNsByCommonAddress.values());
             stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
@@ -164,6 +197,14 @@ final class StationReadings {
         }
     }
 
+    private boolean showsEndOfCommand(FieldCommand command, int commonAddress) {
+        PointAddress point = findAddresses(command.device());
+        return point == null
+                || (point.commonAddress() == commonAddress
+                        && !CommandEndDetector.canOutlastTarget(command, point)
+                        && getRawValue(command.device()) == ValueDecoder.toPosition(command.action() == Action.CLOSE));
+    }
+
     boolean hasWatermark() {
         return pollTimesNsByCommonAddress.size() == commonAddressCount;
     }
@@ -172,7 +213,9 @@ final class StationReadings {
     void discardReadings() {
         objects.forEach(MonitoredObject::resetValue);
         pollTimesNsByCommonAddress.clear();
-        stream = streamFactory.apply(stream.getSequence() + 1, createImage());
+        ChangeStream previous = stream;
+        stream = streamFactory.apply(previous.getSequence() + 1, createImage());
+        stream.inheritCommands(previous);
     }
 
     private PointImage createImage() {

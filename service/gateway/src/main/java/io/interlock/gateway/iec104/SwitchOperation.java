@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Some stations operate on the select, and some hide the travel. Only a command of which nothing was sent, or whose
  * first frame was rejected, is therefore reported as not executed at once. Any other failure is reported once a poll
  * shows the original position after the operating time.
+ *
+ * <p>The target position alone does not end a command: an auto-reclose can get there first, and a single contact shows it
+ * from the start of the travel.
  */
 final class SwitchOperation {
     private final FieldCommand command;
@@ -30,6 +35,7 @@ final class SwitchOperation {
     private final RequestSender sender;
     private final @Nullable PointAddress point;
     private final int address;
+    private final CommandEndDetector endDetector;
 
     /** Null unless the command comes from the SCADA, whose frames the station must check itself. */
     private final @Nullable CommandFrames scadaFrames;
@@ -42,7 +48,14 @@ final class SwitchOperation {
 
     private @Nullable CommandStatus status;
     private BooleanSupplier hasReportedTarget = () -> false;
+    private BooleanSupplier hasPolledSinceExecute = () -> false;
     private boolean isPending;
+    private boolean isOperatingTimeOver;
+
+    /** Whether a poll has shown the target position of a command that this normally ends. */
+    private boolean hasArrived;
+
+    private boolean explainsMovement;
     private String detail = "";
 
     enum Phase {
@@ -68,6 +81,7 @@ final class SwitchOperation {
         this.station = station;
         this.sender = sender;
         point = station.findAddresses(command.device());
+        endDetector = new CommandEndDetector(command, point, operatingTimeMs);
         if (point == null) {
             address = PointList.NO_ADDRESS;
         } else if (scadaFrames != null) {
@@ -94,6 +108,11 @@ final class SwitchOperation {
         return phase == Phase.SELECTING || phase == Phase.SELECTED;
     }
 
+    /** Returns whether a rejection that matches a later command may answer this one instead. */
+    boolean mayAwaitConfirmation() {
+        return !isOperatingTimeOver && !hasArrived;
+    }
+
     /** Ends a command that the configuration does not allow to be sent. */
     void rejectIfUnsendable() {
         if (station.getSettings().isShadow()) {
@@ -112,6 +131,7 @@ final class SwitchOperation {
 
     void startHandshake(long nowMs) {
         hasReportedTarget = station.watchPosition(command.device(), isClose());
+        station.setValueListener(command.device(), this::applyValue);
         sendActivation(usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
     }
 
@@ -162,6 +182,12 @@ final class SwitchOperation {
                         || Cause.isError(response.cause()))) {
             return false;
         }
+        if (isTermination) {
+            endDetector.recordTermination(nowMs);
+        } else if (phase == Phase.EXECUTING) {
+            // A switch that has left its position before the confirmation may have tripped.
+            explainsMovement = isInOriginalPosition();
+        }
         boolean isFirstFrame = isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
         if (!response.isRejection()) {
             if (isSelect) {
@@ -187,11 +213,17 @@ final class SwitchOperation {
         if (receivedByMs == null) {
             receivedByMs = nowMs;
         }
-        boolean isOperatingTimeOver = sendTimeMs - receivedByMs >= operatingTimeMs;
+        isOperatingTimeOver = sendTimeMs - receivedByMs >= operatingTimeMs;
         int position = station.getRawValue(command.device());
-        if (position == ValueDecoder.toPosition(isClose())) {
+        boolean isAtTarget = position == ValueDecoder.toPosition(isClose());
+        boolean isTerminated =
+                endDetector.applyPoll(position, sendTimeMs, hasArrived || hasReportedTarget.getAsBoolean());
+        boolean hasShownTarget = isAtTarget || hasArrived;
+        if ((isTerminated && (hasShownTarget || phase == Phase.CONFIRMED)) || (hasShownTarget && isOperatingTimeOver)) {
             phase = Phase.ENDED;
-            setStatus(CommandStatus.ACKNOWLEDGED, false, "");
+            acknowledgeCommand(false);
+        } else if (isAtTarget) {
+            recordArrival();
         } else if (phase == Phase.EXECUTING && position == SWITCH_STATE_INTERMEDIATE_VALUE) {
             confirmExecute(nowMs);
         } else if (isOperatingTimeOver && phase == Phase.ABORTED && position == ValueDecoder.toPosition(!isClose())) {
@@ -204,8 +236,43 @@ final class SwitchOperation {
 
     void repeatStatus() {
         if (status != null) {
-            station.getStream().appendCommandStatus(command.permitId(), command.device(), status, isPending, detail);
+            ChangeStream stream = station.getStream();
+            stream.appendCommandStatus(
+                    new CommandReport(
+                            stream.getSequence() + 1, command.permitId(), status, detail, isPending, explainsMovement),
+                    command.device());
         }
+    }
+
+    /** Handles a new value of the switch before the stream reports it, until a later command for that switch starts. */
+    private void applyValue(int rawValue) {
+        if (rawValue == ValueDecoder.toPosition(isClose())) {
+            if (phase == Phase.EXECUTING && hasPolledSinceExecute.getAsBoolean()) {
+                // The station sends no confirmation, and only a movement after the acknowledgement is the command's.
+                recordArrival();
+            }
+        } else if (hasArrived && phase != Phase.ENDED && !isPending && !endDetector.isTerminated()) {
+            // Something else may have caused the arrival. The permit has ended, so only a snapshot protects the switch.
+            acknowledgeCommand(true);
+            station.getStream().requestSnapshot();
+        }
+    }
+
+    private void recordArrival() {
+        hasArrived = !CommandEndDetector.canOutlastTarget(command, point);
+        // A station that operates on the select must not get the execute too.
+        phase = phase == Phase.ABORTED ? phase : Phase.CONFIRMED;
+        acknowledgeCommand(!hasArrived);
+    }
+
+    private void acknowledgeCommand(boolean newIsPending) {
+        if (status != CommandStatus.ACKNOWLEDGED || isPending != newIsPending) {
+            setStatus(CommandStatus.ACKNOWLEDGED, newIsPending, "");
+        }
+    }
+
+    private boolean isInOriginalPosition() {
+        return station.getRawValue(command.device()) == ValueDecoder.toPosition(!isClose());
     }
 
     private String describeRejection(Asdu response, boolean isSelect) {
@@ -241,11 +308,17 @@ final class SwitchOperation {
 
     private void abortHandshake(CommandStatus newStatus, String reason, long nowMs) {
         setPhase(Phase.ABORTED, nowMs);
+        explainsMovement = false;
         setStatus(newStatus, true, reason);
     }
 
     private void sendActivation(Phase newPhase, long nowMs) {
         setPhase(newPhase, nowMs);
+        if (newPhase == Phase.EXECUTING) {
+            hasPolledSinceExecute = station.watchPolls(command.device());
+            // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
+            explainsMovement = isInOriginalPosition() && (!usesDirectExecute() || station.isFresh(nowMs));
+        }
         sendRequest(Cause.ACTIVATION, newPhase == Phase.SELECTING ? InformationObject.SELECT : 0);
     }
 

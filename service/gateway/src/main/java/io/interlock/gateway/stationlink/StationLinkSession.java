@@ -2,14 +2,12 @@ package io.interlock.gateway.stationlink;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.FieldCommand;
-import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
-import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.GatewayMessage;
 import io.interlock.protocol.station.LinkError;
@@ -144,7 +142,7 @@ final class StationLinkSession extends DriverSession {
         }
         ChangeStream stream = startStream(header, snapshot.getSequence(), image);
         for (CommandUpdate update : snapshot.getCommandsList()) {
-            stream.restoreCommandStatus(StationMessages.toReport(update), update.getDevice(), isPending(update));
+            stream.restoreCommandStatus(StationMessages.toReport(update), update.getDevice());
         }
         // The stream is reported from its first watermark on.
         sendProbe(nowNs);
@@ -169,13 +167,7 @@ final class StationLinkSession extends DriverSession {
 
     private static void applyCommandUpdate(ChangeStream stream, CommandUpdate update) {
         StationMessages.checkSequence("command_update.sequence", update.getSequence(), stream.getSequence() + 1);
-        CommandReport report = StationMessages.toReport(update);
-        stream.appendCommandStatus(
-                report.permitId(), update.getDevice(), report.status(), isPending(update), report.detail());
-    }
-
-    private static boolean isPending(CommandUpdate update) {
-        return update.getState() == CommandState.COMMAND_STATE_ACCEPTED;
+        stream.appendCommandStatus(StationMessages.toReport(update), update.getDevice());
     }
 
     private ChangeStream requireStream(String field) {

@@ -10,6 +10,7 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.protocol.station.Command;
+import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.Point;
 import io.interlock.protocol.station.PointUpdates;
@@ -91,7 +92,13 @@ final class StationMessages {
         if (detail.codePointCount(0, detail.length()) > MAX_DETAIL_LENGTH) {
             detail = detail.substring(0, detail.offsetByCodePoints(0, MAX_DETAIL_LENGTH));
         }
-        return new CommandReport(update.getSequence(), update.getPermitId(), status, detail);
+        return new CommandReport(
+                update.getSequence(),
+                update.getPermitId(),
+                status,
+                detail,
+                update.getState() == CommandState.COMMAND_STATE_ACCEPTED,
+                null);
     }
 
     static Command toCommand(FieldCommand command) {

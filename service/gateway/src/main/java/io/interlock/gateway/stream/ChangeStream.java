@@ -1,6 +1,5 @@
 package io.interlock.gateway.stream;
 
-import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
@@ -42,6 +41,7 @@ public final class ChangeStream {
     private @Nullable Map<String, PointValue> initialValues = new HashMap<>();
 
     private List<String> reportedPendingDevices = List.of();
+    private List<String> inheritedPendingDevices = List.of();
     private @Nullable StationPoints catalogEntry;
     private long sequence;
     private long nextFromSequence;
@@ -144,21 +144,31 @@ public final class ChangeStream {
         return header.equals(newHeader) && sequence == newSequence && image.tryCopyEquivalentValues(newImage);
     }
 
-    /** Appends the event that sets the status of a command. */
-    public synchronized void appendCommandStatus(
-            String permitId, String device, CommandStatus status, boolean isPending, String detail) {
-        CommandReport report = new CommandReport(sequence + 1, permitId, status, detail);
-        commands.putStatus(report, device, isPending);
+    /** Appends the event that sets the status of a command. {@code report} must have the next sequence number. */
+    public synchronized void appendCommandStatus(CommandReport report, String device) {
+        commands.putStatus(report, device);
         sequence++;
         if (reserveCapacity()) {
             unsentCommands.add(report);
         }
-        hasPendingDeviceEnded |= !isPending && reportedPendingDevices.contains(device);
+        hasPendingDeviceEnded |= !Boolean.TRUE.equals(report.isPending()) && reportedPendingDevices.contains(device);
     }
 
     /** Records the status of a command from before the start of this stream. */
-    public synchronized void restoreCommandStatus(CommandReport report, String device, boolean isPending) {
-        commands.putStatus(report, device, isPending);
+    public synchronized void restoreCommandStatus(CommandReport report, String device) {
+        commands.putStatus(report, device);
+    }
+
+    /** Takes over the commands of {@code previous}, the ended stream of the same epoch. */
+    public synchronized void inheritCommands(ChangeStream previous) {
+        commands.addAll(previous.commands);
+        inheritedPendingDevices = previous.inheritedPendingDevices;
+    }
+
+    /** Sets the devices that a command of an earlier incarnation may still move. Each snapshot lists them as pending. */
+    public synchronized void setInheritedPendingDevices(List<String> devices) {
+        isSnapshotRequested |= !devices.equals(inheritedPendingDevices);
+        inheritedPendingDevices = devices;
     }
 
     /** Returns true if two raw values of point {@code index} mean the same to decisions. */
@@ -255,7 +265,10 @@ public final class ChangeStream {
                     needsSnapshot ? null : watermark));
         }
         if (needsSnapshot) {
-            reportedPendingDevices = commands.getPendingDevices();
+            reportedPendingDevices = Stream.concat(
+                            commands.getPendingDevices().stream(), inheritedPendingDevices.stream())
+                    .distinct()
+                    .toList();
             Snapshot snapshot = new Snapshot(
                     image.getReadings(initialValues == null ? Map.of() : initialValues),
                     header.incarnation(),

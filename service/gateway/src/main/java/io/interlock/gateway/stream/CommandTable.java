@@ -17,10 +17,10 @@ final class CommandTable {
 
     private record PendingCommand(CommandReport report, String device) {}
 
-    void putStatus(CommandReport report, String device, boolean isPending) {
+    void putStatus(CommandReport report, String device) {
         pendingByPermit.remove(report.permitId());
         endedByPermit.remove(report.permitId());
-        if (!isPending) {
+        if (!Boolean.TRUE.equals(report.isPending())) {
             endedByPermit.put(report.permitId(), report);
             if (endedByPermit.size() > StationProtocol.RECENT_COMMAND_COUNT) {
                 endedByPermit.pollFirstEntry();
@@ -31,6 +31,11 @@ final class CommandTable {
             throw new InvalidInputException("command '" + report.permitId() + "' exceeds the limit of "
                     + StationProtocol.MAX_SNAPSHOT_COMMANDS + " pending commands");
         }
+    }
+
+    void addAll(CommandTable other) {
+        pendingByPermit.putAll(other.pendingByPermit);
+        endedByPermit.putAll(other.endedByPermit);
     }
 
     List<String> getPendingDevices() {

@@ -186,7 +186,10 @@ public final class Uplink implements LeaderChannel {
             }
             case SnapshotRequest request -> request.stations().forEach(streams::requestSnapshot);
             case ReplicaToGateway.ActiveAlarms active -> alarms.applyActiveAlarms(active);
-            case DeliverCommand delivery -> streams.deliverCommand(delivery);
+            case DeliverCommand delivery -> {
+                listeners.forEach(listener -> listener.onMessage(delivery));
+                streams.deliverCommand(delivery);
+            }
             default -> listeners.forEach(listener -> listener.onMessage(message));
         }
     }

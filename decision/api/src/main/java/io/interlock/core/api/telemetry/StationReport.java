@@ -71,8 +71,28 @@ public record StationReport(
         }
     }
 
-    /** Progress of a dispatched command at a sequence number. */
-    public record CommandReport(long sequence, String permitId, CommandStatus status, String detail) {}
+    /**
+     * Progress of a dispatched command at a sequence number.
+     *
+     * @param isPending whether the command can still move its device; null from a gateway before format level 4
+     * @param explainsMovement whether the command causes the next movement to its target position; null if the order of
+     *     the acknowledgement and the changes shows that
+     */
+    public record CommandReport(
+            long sequence,
+            String permitId,
+            CommandStatus status,
+            String detail,
+
+            @SinceLevel(value = 4, omittable = true) @Nullable
+            Boolean isPending,
+
+            @SinceLevel(value = 4, omittable = true) @Nullable
+            Boolean explainsMovement) {
+        public CommandReport(long sequence, String permitId, CommandStatus status, String detail) {
+            this(sequence, permitId, status, detail, null, null);
+        }
+    }
 
     /**
      * The readings were true at {@code logTimeMs}, a lower bound in the log time of {@code term}.

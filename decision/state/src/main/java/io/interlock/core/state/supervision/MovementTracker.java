@@ -14,6 +14,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.state.table.CommandProgress;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ReportedChange;
 import io.interlock.core.state.table.TrackedPermit;
@@ -123,7 +124,8 @@ final class MovementTracker {
                                 && tables.permits().getPermitsInField(point).isEmpty());
             }
         } else if (change.current() != known && model.isSwitch(point)) {
-            trackMovement(point, change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE, history);
+            trackMovement(
+                    point, change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE, history, change.permit());
         } else if (history.lastKnown() != null) {
             supervision.points.setHistory(point, history.withLastKnown(null, null));
         }
@@ -135,9 +137,11 @@ final class MovementTracker {
                 && transaction.getLogTimeMs() - history.lastMovement().logTimeMs() < MAX_EVENT_DELAY_MS;
     }
 
-    private void trackMovement(int device, Action action, PointHistory history) {
+    private void trackMovement(int device, Action action, PointHistory history, @Nullable Permit attributedPermit) {
         long logTimeMs = transaction.getLogTimeMs();
-        Permit permit = findPermit(device, action);
+        Permit permit = transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL
+                ? attributedPermit
+                : findPermit(device, action);
         boolean isConfirmed =
                 tables.stations().getReported(device) == (action == Action.OPEN ? Reading.OPEN : Reading.CLOSED);
         boolean mayBeOutdated = !isConfirmed && mayBeQueuedEvent(history);
@@ -206,6 +210,7 @@ final class MovementTracker {
                 code, breaker.station(), List.of(breaker.id()), List.of(), subject + " " + predicate + ".");
     }
 
+    /** Below {@link CommandProgress#FORMAT_LEVEL}, any dispatched command with {@code action} explains a movement. */
     private @Nullable Permit findPermit(int device, Action action) {
         Permit completed = completedPermits.get(model.getPoints().getId(device));
         if (completed != null && completed.action() == action) {

@@ -20,9 +20,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The outstanding permits and their life cycle. A permit that ends is emitted as an event and removed. */
+/**
+ * The outstanding permits and their life cycle. A permit that ends is emitted as an event, and removed once its command
+ * can no longer move the device. Until then it counts as dispatched.
+ */
 public final class PermitTable {
     private static final Quota.Limits LIMITS = new Quota.Limits("outstanding permits", 20_000, 32);
     private static final int PERMIT_BYTES = 1_000;
@@ -61,6 +65,10 @@ public final class PermitTable {
         Permit permit = tracked.getPermit();
         if (permit.state() == PermitState.ISSUED) {
             return permit.expiresAtLogTimeMs();
+        }
+        if (tracked.getCompletionTimeMs() != TimedTable.NEVER) {
+            return Math.min(
+                    tracked.getCompletionTimeMs(), tracked.unprotected() ? TimedTable.NEVER : tracked.getWindowEndMs());
         }
         long doubtTimeMs = permit.state() == PermitState.DISPATCHED ? tracked.getDoubtTimeMs() : TimedTable.NEVER;
         boolean hasWindow = !tracked.isAtOldestLevel()
@@ -125,7 +133,7 @@ public final class PermitTable {
         return permits.getValues();
     }
 
-    /** Returns the DISPATCHED and IN_DOUBT permits, oldest first. */
+    /** Returns the permits that {@link TrackedPermit#isInField count as dispatched}, oldest first. */
     public List<TrackedPermit> getPermitsInField() {
         return devicesInField.values().stream()
                 .flatMapToInt(IntList::intStream)
@@ -136,7 +144,7 @@ public final class PermitTable {
                 .toList();
     }
 
-    /** Returns the DISPATCHED and IN_DOUBT permits of {@code device}. */
+    /** Returns the permits of {@code device} that {@link TrackedPermit#isInField count as dispatched}. */
     public List<TrackedPermit> getPermitsInField(int device) {
         if (!getDevicesInField(model.getPointStation(device)).contains(device)) {
             return List.of();
@@ -158,8 +166,13 @@ public final class PermitTable {
     /** Applies a decision that issued, dispatched or voided a permit. */
     public void applyRecord(PermitRecord record, Transaction transaction) {
         long checkVersion = transaction.getFormatLevel() == FormatLevel.OLDEST ? 0 : transaction.getVersion() - 1;
+        CommandProgress progress =
+                transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL && record.delivery() != null
+                        ? CommandProgress.DISPATCHED
+                        : null;
         publishPermit(
-                new TrackedPermit(record, transaction.getLogTimeMs(), false, false, checkVersion, 0), transaction);
+                new TrackedPermit(record, transaction.getLogTimeMs(), false, false, checkVersion, 0, progress),
+                transaction);
     }
 
     /** Replaces the public value of an outstanding permit. */
@@ -170,14 +183,21 @@ public final class PermitTable {
         }
     }
 
-    void applyCommandReport(long epoch, CommandReport report, Transaction transaction) {
+    void applyCommandReport(long epoch, CommandReport report, StationTable stations, Transaction transaction) {
         TrackedPermit tracked = findPermit(report.permitId());
         if (tracked == null) {
             return;
         }
+        if (transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL) {
+            tracked = tracked.withProgress(computeProgress(tracked, epoch, report, stations));
+            replaceProgress(tracked);
+            if (!tracked.getPermit().state().isInField()) {
+                return;
+            }
+        }
         // Only the epoch that a command names can know whether it was executed.
-        switch (epoch == tracked.getDelivery().command().stationEpoch() ? report.status() : CommandStatus.UNKNOWN) {
-            case ACKNOWLEDGED -> permits.putValue(tracked.markAcknowledged());
+        switch (tracked.hasEpoch(epoch) ? report.status() : CommandStatus.UNKNOWN) {
+            case ACKNOWLEDGED -> applyProgress(tracked.markAcknowledged(), transaction);
             case NOT_EXECUTED ->
                 changeState(
                         tracked,
@@ -196,7 +216,42 @@ public final class PermitTable {
         }
     }
 
-    /** Completes the acknowledged commands of {@code point} whose target position is {@code reading}. */
+    private CommandProgress computeProgress(
+            TrackedPermit tracked, long epoch, CommandReport report, StationTable stations) {
+        CommandProgress progress = tracked.getProgress();
+        if (tracked.hasEpoch(epoch)) {
+            Reading reading =
+                    stations.getReported(getCommand(tracked.getPermit()).device());
+            return progress.applyReport(
+                    report, tracked.acknowledged(), !reading.isUnknown() && reading != tracked.getTargetReading());
+        }
+        // A restarted station has no such command. Only its drive may still run, which a release rules out.
+        return progress.targetTimeMs() == null && !Boolean.TRUE.equals(report.isPending())
+                ? progress.markEnded()
+                : progress;
+    }
+
+    /** Records that the pending commands at {@code station} for which {@code hasEnded} holds can no longer act. */
+    void endCommands(int station, Predicate<TrackedPermit> hasEnded, Transaction transaction) {
+        IntList devices = getDevicesInField(station);
+        for (int index = 0; index < devices.size(); index++) {
+            for (TrackedPermit tracked : getPermitsInField(devices.getInt(index))) {
+                if (tracked.getProgress().isPending() && hasEnded.test(tracked)) {
+                    applyProgress(tracked.withProgress(tracked.getProgress().markEnded()), transaction);
+                }
+            }
+        }
+    }
+
+    /** Stores {@code tracked}, and completes it if its command has shown the target position and has ended. */
+    private void applyProgress(TrackedPermit tracked, Transaction transaction) {
+        replaceProgress(tracked);
+        if (!tracked.getProgress().isPending() && tracked.getCompletionTimeMs() != TimedTable.NEVER) {
+            changeState(tracked, PermitState.COMPLETED, "", transaction);
+        }
+    }
+
+    /** Completes the acknowledged commands of {@code point} whose target position is {@code reading}, a pending one later. */
     void applyReading(int point, Reading reading, Transaction transaction) {
         if (reading.isUnknown()) {
             return;
@@ -205,8 +260,14 @@ public final class PermitTable {
             Reading target = outstanding.command().action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN;
             if (outstanding.isDispatched() && reading == target) {
                 TrackedPermit tracked = requireNonNull(findPermit(outstanding.permitId()));
-                if (tracked.acknowledged()) {
+                if (!tracked.acknowledged() || !tracked.getPermit().state().isInField()) {
+                    continue;
+                }
+                CommandProgress progress = tracked.getProgress();
+                if (!progress.isPending()) {
                     changeState(tracked, PermitState.COMPLETED, "", transaction);
+                } else if (progress.targetTimeMs() == null) {
+                    replaceProgress(tracked.withProgress(progress.withTargetTime(transaction.getLogTimeMs())));
                 }
             }
         }
@@ -221,7 +282,11 @@ public final class PermitTable {
             PermitState state = tracked.getPermit().state();
             if (state == PermitState.ISSUED) {
                 changeState(tracked, PermitState.EXPIRED, "", transaction);
-            } else if (state == PermitState.DISPATCHED && tracked.getDoubtTimeMs() <= transaction.getLogTimeMs()) {
+            } else if (tracked.getCompletionTimeMs() <= transaction.getLogTimeMs()) {
+                changeState(tracked, PermitState.COMPLETED, "", transaction);
+            } else if (state == PermitState.DISPATCHED
+                    && tracked.getCompletionTimeMs() == TimedTable.NEVER
+                    && tracked.getDoubtTimeMs() <= transaction.getLogTimeMs()) {
                 changeState(
                         tracked,
                         PermitState.IN_DOUBT,
@@ -251,6 +316,9 @@ public final class PermitTable {
     /** Voids ISSUED permits, which the lost entries may have used, and puts dispatched ones in doubt. */
     void applyRestore(Transaction transaction) {
         for (TrackedPermit tracked : getPermits()) {
+            if (!tracked.getPermit().state().isOutstanding()) {
+                continue;
+            }
             PermitState state = tracked.getPermit().state().isInField() ? PermitState.IN_DOUBT : PermitState.VOIDED;
             changeState(tracked, state, "The cluster was restored from a backup.", transaction);
         }
@@ -265,13 +333,22 @@ public final class PermitTable {
         transaction.emitEvent(tracked.getPermit());
     }
 
-    /** Stores {@code tracked} in all indices, or removes it from them if it has ended. */
+    /** As {@link #storePermit}, but leaves the topology and its cached proofs alone unless {@code tracked} is removed. */
+    void replaceProgress(TrackedPermit tracked) {
+        if (tracked.isInField()) {
+            permits.putValue(tracked);
+        } else {
+            storePermit(tracked);
+        }
+    }
+
+    /** Stores {@code tracked} in all indices, or removes it from them if it and its command have ended. */
     void storePermit(TrackedPermit tracked) {
         Permit permit = tracked.getPermit();
         Command command = getCommand(permit);
         TrackedPermit previous = findPermit(permit.id());
-        boolean wasInField = previous != null && previous.getPermit().state().isInField();
-        if (wasInField != permit.state().isInField()) {
+        boolean wasInField = previous != null && previous.isInField();
+        if (wasInField != tracked.isInField()) {
             int station = model.getPointStation(command.device());
             IntList devices = new IntArrayList(getDevicesInField(station));
             if (wasInField) {
@@ -286,7 +363,7 @@ public final class PermitTable {
         if (previous != null) {
             quota.removeElement(permit.holder(), estimateBytes(previous));
         }
-        if (permit.state().isOutstanding()) {
+        if (permit.state().isOutstanding() || tracked.isInField()) {
             quota.addElement(permit.holder(), estimateBytes(tracked));
             permits.putValue(tracked);
             grid.getTopology().putOutstanding(tracked.toOutstanding(command));

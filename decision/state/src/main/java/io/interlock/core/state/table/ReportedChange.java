@@ -1,9 +1,26 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.StationReport;
 import org.jspecify.annotations.Nullable;
 
-/** A change of the value that a station reports for {@code point}. {@code watermark} is the last one before it. */
+/**
+ * A change of the value that a station reports for {@code point}. {@code watermark} is the last one before it.
+ *
+ * @param permit the permit whose command explains the change; always null below {@link CommandProgress#FORMAT_LEVEL}
+ */
 public record ReportedChange(
-        int point, Reading previous, Reading current, StationReport.@Nullable Watermark watermark) {}
+        int point,
+        Reading previous,
+        Reading current,
+        StationReport.@Nullable Watermark watermark,
+        @Nullable Permit permit) {
+    ReportedChange(int point, Reading previous, Reading current, StationReport.@Nullable Watermark watermark) {
+        this(point, previous, current, watermark, null);
+    }
+
+    ReportedChange withPermit(Permit newPermit) {
+        return new ReportedChange(point, previous, current, watermark, newPermit);
+    }
+}

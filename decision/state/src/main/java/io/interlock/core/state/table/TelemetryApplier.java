@@ -1,5 +1,6 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
@@ -24,6 +25,7 @@ final class TelemetryApplier {
     private final StationTable stations;
     private final PermitTable permits;
     private final Transaction transaction;
+    private final MovementAttributor attributor;
 
     TelemetryApplier(NetworkTables tables, Transaction transaction) {
         grid = tables.grid();
@@ -31,6 +33,7 @@ final class TelemetryApplier {
         stations = tables.stations();
         permits = tables.permits();
         this.transaction = transaction;
+        attributor = new MovementAttributor(tables, transaction);
     }
 
     void applyTelemetry(EntryContent.Telemetry telemetry) {
@@ -56,9 +59,18 @@ final class TelemetryApplier {
         boolean isSameEpoch = previous.hasEpoch(report.epoch());
         if (snapshot != null) {
             applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
+            attributor.attributeChanges(report);
         }
         if (report.hasData()) {
             applyInSequenceOrder(report);
+        }
+        if (snapshot != null) {
+            permits.endCommands(
+                    station,
+                    tracked -> tracked.isReportedPending(report.epoch())
+                            && !snapshot.pendingDevices()
+                                    .contains(tracked.getPermit().device()),
+                    transaction);
         }
         StationStream stream = new StationStream(
                 snapshot == null ? previous.coverage() : StationStream.Coverage.COMPLETE,
@@ -67,7 +79,7 @@ final class TelemetryApplier {
                 report.hasData() ? transaction.getLogTimeMs() : previous.lastDataMs(),
                 report.watermark() == null && isSameEpoch ? previous.watermark() : report.watermark(),
                 previous.gateways(),
-                snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous),
+                snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, report.epoch(), previous),
                 previous.activeGateway(),
                 computeClockErrorMs(report, previous),
                 snapshot == null || snapshot.maxCommandDelayMs() == null
@@ -82,6 +94,11 @@ final class TelemetryApplier {
                 int device = devices.getInt(index);
                 permits.applyReading(device, stations.getReported(device), transaction);
             }
+            // Only the operating window bounds a command whose end this stream will not report.
+            permits.endCommands(
+                    station,
+                    tracked -> tracked.unprotected() && !tracked.isReportedPending(report.epoch()),
+                    transaction);
         }
     }
 
@@ -143,7 +160,7 @@ final class TelemetryApplier {
         int commandIndex = 0;
         for (PointChange change : report.changes()) {
             while (commandIndex < commands.size() && commands.get(commandIndex).sequence() <= change.sequence()) {
-                permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), transaction);
+                permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), stations, transaction);
             }
             int point = model.getPoints().requireIndex(change.point());
             Reading reading = convertValue(change.value());
@@ -157,24 +174,30 @@ final class TelemetryApplier {
                         new ReportedChange(point, passed, stations.getReported(point), watermark));
             }
             stations.setReported(point, reading, transaction);
+            attributor.attributeChanges(report);
             permits.applyReading(point, reading, transaction);
         }
         while (commandIndex < commands.size()) {
-            permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), transaction);
+            permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), stations, transaction);
         }
     }
 
-    /** A permit of an earlier incarnation does not explain a pending command: a lost entry may have sent another. */
-    private List<String> findPendingDevices(Snapshot snapshot, StationStream previous) {
+    private List<String> findPendingDevices(Snapshot snapshot, long epoch, StationStream previous) {
         if (snapshot.pendingDevices().isEmpty()) {
             return List.of();
         }
         return snapshot.pendingDevices().stream()
                 .filter(device -> previous.pendingDevices().contains(device)
                         || permits.getPermitsInField(model.getPoints().requireIndex(device)).stream()
-                                .noneMatch(tracked ->
-                                        tracked.getDelivery().command().incarnation() == snapshot.incarnation()))
+                                .noneMatch(tracked -> explainsPendingCommand(tracked, snapshot, epoch)))
                 .toList();
+    }
+
+    /** A permit of an earlier incarnation does not explain a pending command: a lost entry may have sent another. */
+    private boolean explainsPendingCommand(TrackedPermit tracked, Snapshot snapshot, long epoch) {
+        return tracked.getDelivery().command().incarnation() == snapshot.incarnation()
+                && (transaction.getFormatLevel() < CommandProgress.FORMAT_LEVEL
+                        || (tracked.hasEpoch(epoch) && tracked.getPermit().state() != PermitState.RELEASED));
     }
 
     private static Reading convertValue(PointValue value) {

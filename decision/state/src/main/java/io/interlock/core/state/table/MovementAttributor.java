@@ -1,0 +1,91 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.state.table.CommandProgress.Attribution;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each reported change of one entry the permit whose command explains it. A command explains at most one
+ * movement, and only while it can act.
+ */
+final class MovementAttributor {
+    private final NetworkTables tables;
+    private final GridModel model;
+    private final Transaction transaction;
+    private int nextChangeIndex;
+
+    MovementAttributor(NetworkTables tables, Transaction transaction) {
+        this.tables = tables;
+        this.transaction = transaction;
+        model = tables.grid().getModel();
+        nextChangeIndex = transaction.getReportedChanges().size();
+    }
+
+    /** Attributes the changes since the last call. It must precede the next command status of {@code report}. */
+    void attributeChanges(StationReport report) {
+        if (transaction.getFormatLevel() < CommandProgress.FORMAT_LEVEL) {
+            return;
+        }
+        List<ReportedChange> changes = transaction.getReportedChanges();
+        for (; nextChangeIndex < changes.size(); nextChangeIndex++) {
+            ReportedChange change = changes.get(nextChangeIndex);
+            Permit permit = consumeAttribution(change, report);
+            if (permit != null) {
+                changes.set(nextChangeIndex, change.withPermit(permit));
+            }
+        }
+    }
+
+    /** Any of several commands may have caused the movement, so none of them explains another. */
+    private @Nullable Permit consumeAttribution(ReportedChange change, StationReport report) {
+        Permit permit = null;
+        for (TrackedPermit tracked : tables.permits().getPermitsInField(change.point())) {
+            if (change.current() == tracked.getTargetReading() && explainsMovement(tracked, change.point(), report)) {
+                tables.permits()
+                        .replaceProgress(
+                                tracked.withProgress(tracked.getProgress().markExhausted()));
+                permit = permit == null ? tracked.getPermit() : permit;
+            }
+        }
+        return permit;
+    }
+
+    private boolean explainsMovement(TrackedPermit tracked, int device, StationReport report) {
+        Attribution attribution = tracked.getProgress().attribution();
+        boolean isBreaker = model.getSwitchKind(device) == SwitchKind.BREAKER;
+        if (isBreaker && tracked.getPermit().action() == Action.OPEN) {
+            // Any other opening may be a trip.
+            return attribution == Attribution.PROVEN && !tracked.unprotected();
+        }
+        if (attribution == Attribution.EXHAUSTED
+                || (tracked.unprotected() && !tracked.isReportedPending(report.epoch()))) {
+            return false;
+        }
+        if (attribution == Attribution.PROVEN || isAcknowledgedInGap(tracked, report)) {
+            return true;
+        }
+        // Only a breaker moves by itself. An IEC 104 station, which has an active gateway, need not confirm a command.
+        return !isBreaker
+                && (tracked.acknowledged()
+                        || tables.stations()
+                                        .getStream(model.getPointStation(device))
+                                        .activeGateway()
+                                != null);
+    }
+
+    private static boolean isAcknowledgedInGap(TrackedPermit tracked, StationReport report) {
+        return report.snapshot() != null
+                && tracked.hasEpoch(report.epoch())
+                && report.commands().stream()
+                        .anyMatch(command ->
+                                command.permitId().equals(tracked.getPermit().id())
+                                        && command.status() == CommandStatus.ACKNOWLEDGED
+                                        && !Boolean.FALSE.equals(command.explainsMovement()));
+    }
+}

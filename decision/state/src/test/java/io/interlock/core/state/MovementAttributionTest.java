@@ -1,0 +1,95 @@
+package io.interlock.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.model.Action;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A command explains at most one movement, and only while it can act. */
+class MovementAttributionTest {
+    private static final String BREAKER = "spare";
+
+    private final TestInterlock interlock = new TestInterlock(MovementTest.MODEL);
+    private final Decision opening = interlock.requestAndDispatch(BREAKER, Action.OPEN);
+
+    @AfterEach
+    void compareReplicas() {
+        interlock.reloadFollower();
+    }
+
+    @Test
+    void recordsATripThatPrecedesTheAcknowledgement() {
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        interlock.reportAcknowledgement(opening, false, null);
+        assertUncommanded(Action.OPEN);
+    }
+
+    @Test
+    void recordsATripWhoseTravelPrecedesTheAcknowledgement() {
+        interlock.changePoint(BREAKER, PointValue.INTERMEDIATE);
+        interlock.reportAcknowledgement(opening, true, null);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertUncommanded(Action.OPEN);
+    }
+
+    @Test
+    void recordsATripInAnEpochThatNeverGotTheCommand() {
+        interlock.restartStation(MovementTest.STATION);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertUncommanded(Action.OPEN);
+    }
+
+    @Test
+    void recordsATripAfterTheOperatingWindow() {
+        interlock.reportAcknowledgement(opening, true, null);
+        interlock.advanceTime(15_000);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertUncommanded(Action.OPEN);
+    }
+
+    @Test
+    void recordsATripAfterTheCommandHasEndedWithoutAMovement() {
+        interlock.reportAcknowledgement(opening, true, null);
+        interlock.reportAcknowledgement(opening, false, null);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertUncommanded(Action.OPEN);
+    }
+
+    @Test
+    void recordsATripAfterAnAbortedHandshake() {
+        interlock.reportAcknowledgement(opening, true, false);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertUncommanded(Action.OPEN);
+    }
+
+    @Test
+    void attributesAnUnconfirmedOpeningThatTheGatewayExplains() {
+        interlock.changePoint(BREAKER, PointValue.UNCONFIRMED);
+        interlock.reportAcknowledgement(opening, true, true);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertThat(getLastMovement().permitId()).isEqualTo(opening.permitId());
+    }
+
+    @Test
+    void doesNotAttributeAnAutoRecloseToTheCloseBeforeIt() {
+        interlock.executeInField(opening);
+        Decision close = interlock.requestAndDispatch(BREAKER, Action.CLOSE);
+        interlock.reportAcknowledgement(close, true, null);
+        interlock.changePoint(BREAKER, PointValue.CLOSED, PointValue.OPEN, PointValue.CLOSED);
+        assertUncommanded(Action.CLOSE);
+    }
+
+    private void assertUncommanded(Action action) {
+        assertThat(getLastMovement())
+                .extracting(Movement::action, Movement::cause, Movement::user)
+                .containsExactly(action, Movement.Cause.UNCOMMANDED, null);
+    }
+
+    private Movement getLastMovement() {
+        return interlock.getState().getPointStatus(BREAKER).lastMovement();
+    }
+}

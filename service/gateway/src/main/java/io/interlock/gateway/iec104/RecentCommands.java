@@ -1,0 +1,55 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.model.Action;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The commands for one station that may still move their devices, whichever gateway or connection sent them. IEC 104
+ * cannot list pending commands, so after a restore or forced recovery only the gateways know them.
+ */
+final class RecentCommands {
+    private final long maxCommandDelayMs;
+    private final Map<CommandKey, ReceivedCommand> commands = new LinkedHashMap<>();
+
+    /** The latest command with a key outlasts the earlier ones, which bounds the table by the station's switches. */
+    private record CommandKey(long incarnation, String device, Action action, boolean synchronize) {}
+
+    private record ReceivedCommand(FieldCommand command, long receiveTimeNs, long windowNs) {}
+
+    RecentCommands(long maxCommandDelayMs) {
+        this.maxCommandDelayMs = maxCommandDelayMs;
+    }
+
+    void addCommand(DeliverCommand delivery, long nowNs) {
+        FieldCommand command = delivery.command();
+        long windowMs = OperatingTimes.DELIVERY_WINDOW_MS + maxCommandDelayMs + delivery.getOperatingTimeBoundMs();
+        commands.put(
+                new CommandKey(command.incarnation(), command.device(), command.action(), command.synchronize()),
+                new ReceivedCommand(command, nowNs, MILLISECONDS.toNanos(windowMs)));
+    }
+
+    /** Removes the commands that had ended when a poll was sent: by their operating window, or as {@code hasEnded} says. */
+    void applyPoll(long sendTimeNs, Predicate<FieldCommand> hasEnded) {
+        commands.values().removeIf(received -> {
+            long elapsedNs = sendTimeNs - received.receiveTimeNs();
+            return elapsedNs > received.windowNs() || (elapsedNs > 0 && hasEnded.test(received.command()));
+        });
+    }
+
+    /** Returns the devices with a command from before {@code incarnation}, whose permit the log may lack. */
+    List<String> listDevicesBefore(long incarnation) {
+        return commands.keySet().stream()
+                .filter(key -> key.incarnation() < incarnation)
+                .map(CommandKey::device)
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,31 @@
+package io.interlock.gateway.uplink;
+
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Passes each dispatched command to the observer of its station, also if this gateway has no link to that station. */
+public final class CommandObservers implements LeaderChannel.Listener {
+    private final Map<String, Consumer<DeliverCommand>> observersByStation = new ConcurrentHashMap<>();
+
+    /** {@code observer} runs on the uplink's event loop. */
+    public void setObserver(String station, Consumer<DeliverCommand> observer) {
+        observersByStation.put(station, observer);
+    }
+
+    @Override
+    public void onNewLeader() {}
+
+    @Override
+    public void onMessage(ReplicaToGateway message) {
+        if (message instanceof DeliverCommand delivery) {
+            Consumer<DeliverCommand> observer =
+                    observersByStation.get(delivery.command().station());
+            if (observer != null) {
+                observer.accept(delivery);
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.interlock.gateway;
+
+import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
+import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.model.Action;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long the gateway reports a command as pending, and which movement it attributes to it. */
+class Iec104PendingCommandTest extends AbstractIec104Test {
+    @BeforeEach
+    void linkDefaultStation() {
+        linkStation(Map.of());
+    }
+
+    @Test
+    void keepsACommandToASinglePointPendingForTheOperatingTime() {
+        deliverCommand("A.Q1", Action.CLOSE);
+        station.setReply(AsduType.M_SP_NA_1, 2, 0, 0);
+        sendTermination();
+        runForMs(29_000);
+        assertThat(leader.getValues("A.Q1")).endsWith(PointValue.CLOSED);
+        assertThat(listReports().getLast().isPending()).isTrue();
+        runForMs(3_000);
+        assertThat(listReports().getLast().isPending()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsASynchronizingClosePendingThroughAnAutoReclose(boolean terminatesEarly) {
+        deliverCommand("A.Q0", Action.CLOSE, true, 0);
+        if (terminatesEarly) {
+            sendTermination();
+        }
+        runForMs(1_500);
+        moveBreaker(DOUBLE_ON);
+        moveBreaker(DOUBLE_OFF);
+        moveBreaker(DOUBLE_ON);
+        assertThat(listReports()).extracting(CommandReport::isPending).containsOnly(true);
+        sendTermination();
+        runForMs(1_000);
+        assertThat(listReports().getLast().isPending()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsADeviceThatLeavesItsTargetBeforeTheTerminationAsPending(boolean isTerminated) {
+        deliverCommand("A.Q0", Action.CLOSE);
+        moveBreaker(DOUBLE_ON);
+        assertThat(listReports().getLast().isPending()).isFalse();
+        if (isTerminated) {
+            sendTermination();
+        }
+        moveBreaker(DOUBLE_OFF);
+        assertThat(getPendingDevices()).isEqualTo(isTerminated ? List.of() : List.of("A.Q0"));
+        runForMs(31_000);
+        assertThat(getPendingDevices()).isEmpty();
+    }
+
+    @Test
+    void keepsAPendingCommandThroughAnOverflow() {
+        deliverCommand("A.Q0", Action.CLOSE, true, 0);
+        station.sendEvent(AsduType.M_SP_TB_1, 9, 1);
+        runForMs(1_500);
+        assertThat(getPendingDevices()).containsExactly("A.Q0");
+    }
+
+    /** An {@code epochOffset} of 1 makes it the command of the other gateway. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void reportsACommandOfAnEarlierIncarnationForItsOperatingWindow(long epochOffset) {
+        deliverCommand("A.Q0", Action.CLOSE, true, epochOffset);
+        deliverCommand("A.Q1", Action.OPEN, false, epochOffset);
+        leader.incarnation = 2;
+        runUntil(() -> leader.getSnapshotReports("A").getLast().snapshot().incarnation() == 2);
+        assertThat(getPendingDevices()).containsExactly("A.Q0");
+        runForMs(630_000);
+        assertThat(getPendingDevices()).containsExactly("A.Q0");
+        runForMs(15_000);
+        assertThat(getPendingDevices()).isEmpty();
+    }
+
+    @Test
+    void failsARejectedSelectAtOnceAfterAnEarlierCommandHasTimedOut() {
+        deliverCommand("A.Q0", Action.CLOSE);
+        runForMs(35_000);
+        station.commandHandler = command -> station.sendAsdu(command.createReply(Cause.ACTIVATION_CONFIRMATION, true));
+        deliverCommand("A.Q0", Action.CLOSE);
+        assertThat(leader.getCommandStatuses("A")).endsWith(CommandStatus.NOT_EXECUTED);
+    }
+
+    @Test
+    void doesNotExplainAMovementThatPrecedesTheConfirmation() {
+        station.commandHandler = command -> {
+            if (!command.objects().getFirst().isSelect()) {
+                station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+            }
+            station.confirmRequest(command);
+        };
+        deliverCommand("A.Q0", Action.CLOSE);
+        assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
+    }
+
+    @Test
+    void explainsTheMovementOfAStationThatConfirmsNoExecute() {
+        station.commandHandler = command -> {
+            if (command.objects().getFirst().isSelect()) {
+                station.confirmRequest(command);
+            }
+        };
+        deliverCommand("A.Q0", Action.CLOSE);
+        moveBreaker(DOUBLE_ON);
+        CommandReport acknowledgement = listReports().getFirst();
+        assertThat(acknowledgement.explainsMovement()).isTrue();
+        assertThat(leader.getReports("A").stream().flatMap(report -> report.changes().stream()))
+                .anyMatch(change ->
+                        change.value() == PointValue.CLOSED && change.sequence() > acknowledgement.sequence());
+    }
+
+    private void moveBreaker(int doubleState) {
+        station.setReply(AsduType.M_DP_NA_1, 1, doubleState, 0);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, doubleState);
+        runForMs(1_000);
+    }
+
+    private void sendTermination() {
+        station.sendAsdu(station.getExecutes().getLast().createReply(Cause.ACTIVATION_TERMINATION, false));
+    }
+
+    private List<CommandReport> listReports() {
+        return leader.getReports("A").stream()
+                .flatMap(report -> report.commands().stream())
+                .toList();
+    }
+
+    private List<String> getPendingDevices() {
+        return leader.getSnapshotReports("A").getLast().snapshot().pendingDevices();
+    }
+}
