@@ -9,12 +9,12 @@ import io.interlock.oracle.OracleState.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** The specification of the conflict between one outstanding permit and one new command. */
 final class Conflict {
     private final OracleState current;
     private final OracleState retained;
+    private final OracleState reclosable;
     private final OracleNetwork network;
     private final TestCommand permit;
     private final Phase phase;
@@ -23,13 +23,14 @@ final class Conflict {
     Conflict(OracleState state, Permit permit, TestCommand command) {
         current = state;
         retained = state.retainReadings(permit);
+        reclosable = retained.forgetTrippedBreakers(permit);
         network = state.network;
         this.permit = permit.command();
         phase = permit.phase();
         this.command = command;
     }
 
-    /** Returns whether the command is refused. An opening preempts an ISSUED permit that it endangers otherwise. */
+    /** Returns whether the command is refused. An opening preempts an ISSUED permit that it endangers. */
     boolean blocksCommand() {
         if (!network.isOpening(command)) {
             return endangersPermit(phase == Phase.ISSUED ? retained : current)
@@ -37,36 +38,17 @@ final class Conflict {
                             && isProtecting(OracleCode.DISCONNECTOR_IN_TRAVEL)
                             && gainsViolation(retained, OracleCode.DISCONNECTOR_IN_TRAVEL));
         }
-        return switch (phase) {
-            case OVERDUE -> false;
-            case DISPATCHED -> existsOnRetainedReadings();
-            case ISSUED -> existsOnRetainedReadings() && existsForAllUnknowns();
-        };
+        return phase == Phase.DISPATCHED
+                && listCountedRules().stream()
+                        .anyMatch(rule -> gainsViolation(
+                                rule == OracleCode.DISCONNECTOR_UNDER_LOAD || rule == OracleCode.DISCONNECTOR_CHARGING
+                                        ? reclosable
+                                        : retained,
+                                rule));
     }
 
     boolean existsOnRetainedReadings() {
         return endangersPermit(retained);
-    }
-
-    /** Ignores the table of counted conflicts, and tries both positions of each known device that has a permit. */
-    boolean gainsAnyViolationForAllUnknowns() {
-        List<OracleCode> rules =
-                OracleCode.RULES.stream().filter(this::isProtecting).toList();
-        return rules.stream().anyMatch(rule -> rule.isOpeningRule() && gainsViolation(current, rule))
-                || holdsInAllWorldsOfAny(
-                        current.listPermitPositions(),
-                        world -> rules.stream()
-                                .anyMatch(rule -> rule.isDefinedOnOneWorld()
-                                        && compareWorlds(current, world).gainsViolation(rule)));
-    }
-
-    private boolean existsForAllUnknowns() {
-        List<OracleCode> rules = listCountedRules();
-        return rules.stream().anyMatch(rule -> rule.isOpeningRule() && gainsViolation(current, rule))
-                || holdsInAllWorldsOfAny(
-                        current.listSubsets(current.listOutstanding()),
-                        world -> rules.stream()
-                                .anyMatch(rule -> rule.isDefinedOnOneWorld() && countsInWorld(current, rule, world)));
     }
 
     private boolean endangersPermit(OracleState state) {
@@ -97,7 +79,7 @@ final class Conflict {
                             || !network.isOpening(command)
                             || violatesHoldAfterOpening());
         }
-        if (!network.isConnecting(permit) || !OracleCode.STATE_RULES.contains(rule)) {
+        if (phase != Phase.ISSUED || !network.isConnecting(permit) || !OracleCode.STATE_RULES.contains(rule)) {
             return true;
         }
         if (!command.isClose()) {
@@ -127,13 +109,18 @@ final class Conflict {
             outstanding.add(command);
             return !wasViolated && oracle.violatesRule(permit, rule, outstanding);
         }
-        Map<String, Boolean> values = state.getValues(outstanding);
+        Map<String, Boolean> values = (rule == OracleCode.DISCONNECTOR_IN_TRAVEL && permit.synchronize()
+                        ? state.forgetLiveSensors()
+                        : state)
+                .getValues(outstanding);
         if (rule == OracleCode.TAGGED && phase == Phase.ISSUED) {
             // The check at dispatch covers the worlds in which an unknown point is open or dead.
             state.readings.keySet().forEach(point -> values.putIfAbsent(point, true));
             outstanding.forEach(other -> values.remove(other.device()));
         }
-        return existsWorld(values, world -> countsInWorld(state, rule, world));
+        OracleState combined = new OracleState(state, network);
+        combined.putPermit(command, Phase.ISSUED);
+        return existsWorld(values, world -> countsInWorld(combined, rule, world));
     }
 
     /** The conditions of the table that depend on a world. */
@@ -147,11 +134,12 @@ final class Conflict {
                     case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                         comparison.removesBypass(permit.device()) || comparison.turnsSensorIntoSource(network);
                     case DISCONNECTOR_IN_TRAVEL ->
-                        comparison
-                                .moved()
-                                .loadsDisconnector(device -> comparison.removesBypass(device)
-                                        || (state.getReading(device) == OracleReading.IN_TRAVEL
-                                                && comparison.turnsSensorIntoSource(network)));
+                        phase != Phase.ISSUED
+                                || comparison
+                                        .moved()
+                                        .loadsDisconnector(device -> comparison.removesBypass(device)
+                                                || (state.getReading(device) == OracleReading.IN_TRAVEL
+                                                        && comparison.turnsSensorIntoSource(network)));
                     default -> true;
                 };
     }
@@ -161,10 +149,6 @@ final class Conflict {
         return new Comparison(
                 new Transition(state, permit, initial.withPosition(command.device(), command.isClose())),
                 new Transition(state, permit, initial.withPosition(command.device(), !command.isClose())));
-    }
-
-    private static boolean holdsInAllWorldsOfAny(List<Map<String, Boolean>> candidates, Predicate<World> predicate) {
-        return candidates.stream().anyMatch(values -> !existsWorld(values, predicate.negate()));
     }
 
     /** The permit's movement in one world, with the new device moved and unmoved. */

@@ -115,17 +115,6 @@ public final class Oracle {
                 .toList();
     }
 
-    /**
-     * Returns the ISSUED permits for which an implementation may refuse the opening {@code command}, if it finds more
-     * conflicts than the table: they gain a violation, counted or not, for every value of the unknown readings.
-     */
-    public List<TestCommand> findUnconditionallyAffectedPermits(TestCommand command) {
-        return selectCommands(
-                listOtherPermits(command),
-                permit -> permit.phase() == Phase.ISSUED
-                        && new Conflict(state, permit, command).gainsAnyViolationForAllUnknowns());
-    }
-
     /** Returns whether {@code command} violates {@code rule}, which is defined on one world, in every world. */
     public boolean isViolationCertain(TestCommand command, OracleCode rule) {
         return holdsInAllWorlds(

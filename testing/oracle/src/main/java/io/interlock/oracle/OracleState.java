@@ -27,7 +27,8 @@ public final class OracleState {
         OVERDUE
     }
 
-    record Permit(TestCommand command, Phase phase, Map<String, OracleReading> lastKnown) {}
+    record Permit(
+            TestCommand command, Phase phase, Map<String, OracleReading> lastKnown, Set<String> trippedBreakers) {}
 
     final OracleNetwork network;
     final Map<String, OracleReading> readings = new LinkedHashMap<>();
@@ -69,12 +70,17 @@ public final class OracleState {
         }
     }
 
+    /** Records that {@code breaker} has opened without a command. */
+    public void recordTrip(String breaker) {
+        permits.forEach(permit -> permit.trippedBreakers().add(breaker));
+    }
+
     /** Adds the permit for {@code command}, or changes its phase. ISSUED and DISPATCHED count as its last check. */
     public void putPermit(TestCommand command, Phase phase) {
         Map<String, OracleReading> known = new HashMap<>(readings);
         known.values().removeIf(OracleReading::isUnknown);
         removePermit(command);
-        permits.add(new Permit(command, phase, known));
+        permits.add(new Permit(command, phase, known, new TreeSet<>()));
     }
 
     public void removePermit(TestCommand command) {
@@ -108,6 +114,13 @@ public final class OracleState {
         return retained;
     }
 
+    /** Returns this state with each breaker unknown that has tripped since the last check of {@code permit}. */
+    OracleState forgetTrippedBreakers(Permit permit) {
+        OracleState copy = new OracleState(this, network);
+        permit.trippedBreakers().forEach(breaker -> copy.readings.put(breaker, OracleReading.UNAVAILABLE));
+        return copy;
+    }
+
     /** Returns this state with every live sensor unknown. */
     OracleState forgetLiveSensors() {
         OracleState copy = new OracleState(this, network);
@@ -138,19 +151,6 @@ public final class OracleState {
             }
         }
         return subsets;
-    }
-
-    /** Returns the known values, with every combination of positions of the known devices that have a permit. */
-    List<Map<String, Boolean>> listPermitPositions() {
-        List<Map<String, Boolean>> combinations = new ArrayList<>(List.of(getValues(List.of())));
-        for (TestCommand command : listOutstanding()) {
-            OracleReading reading = getReading(command.device());
-            boolean otherValue = reading.isUnknown() ? command.isClose() : reading == OracleReading.INACTIVE;
-            for (Map<String, Boolean> values : List.copyOf(combinations)) {
-                combinations.add(Worlds.withValue(values, command.device(), otherValue));
-            }
-        }
-        return combinations;
     }
 
     private static void setMembership(Set<String> nodes, String node, boolean isMember) {

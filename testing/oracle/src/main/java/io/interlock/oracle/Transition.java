@@ -196,9 +196,9 @@ final class Transition {
         if (reachesAny(far, world, List.of(near)) || !reachesEarth(far, world, Scope.CONDUCTING, false)) {
             return false;
         }
-        World possible = point -> state.getReading(point) != OracleReading.INACTIVE
-                || state.permits.stream()
-                        .anyMatch(other -> other.command().device().equals(point))
+        World possible = point -> (state.getReading(point).isUnknown()
+                        && state.permits.stream()
+                                .noneMatch(other -> other.command().device().equals(point)))
                 || world.isActive(point);
         boolean isEvidentlyLive = isEnergized(far, world)
                 && reachesAny(far, possible.withPosition(command.device(), false), network.sourceNodes)

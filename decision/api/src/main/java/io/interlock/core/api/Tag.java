@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param owners the users who must each remove it; empty once it is removed
  * @param warning why earthing was refused where this portable earth was recorded as already applied, or null
  * @param transformer the tagged transformer, of which {@code node} is a winding, or null
- * @param liveWarning says that the section of this hold was or may have been live when it was placed; null otherwise
+ * @param liveWarning says that the section of this hold was or may have been live when it was placed, or names the sensors out of
+ *     service that the check of this portable earth ignored; null otherwise
  */
 public record Tag(
         String id,

@@ -108,7 +108,9 @@ record BasisFactory(TopologyState state, ReasonTexts texts) {
     private void addPathPoints(Step step, IntList points) {
         GridModel model = state.getModel();
         Adjacency adjacency = model.getAdjacency();
-        if (step instanceof Step.Path(Atom atom, IntList edges) && atom.frame().mode() != Mode.POSSIBLE) {
+        if (step instanceof Step.Path(Atom atom, IntList edges)
+                && atom.frame().mode() != Mode.POSSIBLE
+                && atom.frame().mode() != Mode.UNCOMMANDED_ACTIVE) {
             if (!addSwitches(edges, EdgeKind.BREAKER, points)) {
                 addSwitches(edges, EdgeKind.ISOLATOR, points);
             }

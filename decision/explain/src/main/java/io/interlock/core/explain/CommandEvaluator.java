@@ -1,7 +1,5 @@
 package io.interlock.core.explain;
 
-import static io.interlock.core.kernel.logic.Formula.allOf;
-import static io.interlock.core.kernel.logic.Formula.not;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.PermitBasis;
@@ -15,25 +13,20 @@ import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
 import io.interlock.core.kernel.Prover;
-import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
-import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.ProofSearch;
-import io.interlock.core.prover.search.Solution;
 import io.interlock.core.prover.topology.CommandEffect;
 import io.interlock.core.prover.topology.Preview;
 import io.interlock.core.prover.topology.SectionSet;
 import io.interlock.core.prover.topology.TopologyState;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +143,16 @@ public final class CommandEvaluator {
         return reasons;
     }
 
+    /** Returns a note for each sensor out of service that could otherwise forbid a portable earth at {@code node}. */
+    public List<String> listIgnoredSensors(int node) {
+        return new CommandNotes(
+                        state,
+                        SwitchMovement.ofPortableEarth(node),
+                        texts,
+                        new ProofSearch(state.getWorkspace(), stepLimit))
+                .listIgnoredSensors(List.of());
+    }
+
     /** Proves the outstanding permits that lack a support, which spares later checks on any copy of the state that work. */
     public void renewSupports() {
         boolean hasMore = true;
@@ -230,41 +233,7 @@ public final class CommandEvaluator {
                 blocking = claim;
             }
         }
-        if (blocking != null || loggedProofs != null) {
-            return blocking == null ? null : factory.explainConflict(blocking, false);
-        }
-        // An ISSUED permit blocks an opening only if the conflict holds for every value of the unknown readings.
-        for (Claim claim : judgment.conflicts()) {
-            Facts current = new Facts(state)
-                    .withStatus(claim.facts().replacedKey(), claim.facts().replacedStatus());
-            if (!search.isUndecided(claim)
-                    && (Rules.getRule(claim.rule()).isDefinedOnOneWorld()
-                            ? search.holdsForAllUnknowns(joinGains(judgment, claim), current)
-                            : claim.rule().isOpeningRule()
-                                    && !SwitchMovement.of(
-                                                    model,
-                                                    requireNonNull(claim.permit())
-                                                            .command())
-                                            .mayOpenAnOpenDevice(current)
-                                    && search.solveBriefly(claim.formula(), current) instanceof Solution.Witness)) {
-                return factory.explainConflict(claim, true);
-            }
-        }
-        return null;
-    }
-
-    /** A permit may gain a different rule for each value of the unknown readings. */
-    private Formula joinGains(Judgment judgment, Claim first) {
-        SwitchMovement permitted =
-                SwitchMovement.of(model, requireNonNull(first.permit()).command());
-        return judgment.conflicts().stream()
-                .filter(claim -> Objects.equals(claim.permit(), first.permit())
-                        && Rules.getRule(claim.rule()).isDefinedOnOneWorld())
-                // The kernel's formula does not exclude that the permit already violates the rule for another element.
-                .map(claim -> allOf(
-                        claim.formula(),
-                        not(Rules.getRule(claim.rule()).defineEndangerment(permitted, RuleScope.of(model)))))
-                .reduce(Formula.of(false), Formula::anyOf);
+        return blocking == null ? null : factory.explainConflict(blocking);
     }
 
     private static List<Verdict.Preemption> listPreemptions(List<Claim> conflicts, ProofSearch search) {

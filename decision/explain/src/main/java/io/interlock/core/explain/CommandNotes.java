@@ -39,14 +39,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Finds the facts that an operator should know about a command, and that do not refuse it. */
 record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts texts, ProofSearch search) {
     private static final int MAX_OVERDUE_NOTE_COUNT = 8;
+    private static final int MAX_FURTHER_OVERDUE_COUNT = 64;
 
     List<String> listNotes(RuleModes modes, List<Reason> reasons) {
-        List<String> notes = new ArrayList<>();
-        addIgnoredSensors(notes);
+        List<String> notes = new ArrayList<>(listIgnoredSensors(reasons));
         if (movement.isOpening()) {
             LocalColoring after = state.colorLocally(movement.device(), false);
             // A bypass and its disconnector form a loop of switches.
@@ -60,7 +61,7 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
                 addHoldWarning(notes);
             }
             if (state.hasOverdueCommands()) {
-                addOverdueCommands(after.listSwitchyard(movement.getTerminals()), notes);
+                addOverdueCommands(notes);
             }
         }
         return List.copyOf(notes);
@@ -87,11 +88,14 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
                         || (!after.isSupplied(movement.node1()) && !after.isSupplied(movement.node2())));
     }
 
-    /** A sensor can matter only if a terminal may reach it without reaching a source. */
-    private void addIgnoredSensors(List<String> notes) {
+    /**
+     * As a source, a sensor matters only if a terminal may reach it without reaching a modeled one. Against earthing, and
+     * as the evidence of voltage that would lift one of {@code reasons}, it matters unless another sensor is live.
+     */
+    List<String> listIgnoredSensors(List<Reason> reasons) {
         int[] sensors = state.getOutOfServiceSensors();
         if (sensors.length == 0) {
-            return;
+            return List.of();
         }
         IntSet nodes = new IntOpenHashSet();
         for (View view : movement.kind() == SwitchKind.BREAKER
@@ -101,9 +105,26 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
             movement.getTerminals()
                     .forEach(terminal -> nodes.addAll(state.listRegion(frame, terminal, Feature.SOURCE)));
         }
-        Arrays.stream(sensors)
+        if (movement.isEarthing() || reasons.stream().anyMatch(this::mayBeLiftedByLiveSensor)) {
+            Frame frame = Frame.CONDUCTING
+                    .withView(
+                            movement.isConnecting() && movement.kind() != SwitchKind.BREAKER
+                                    ? View.ISOLATION
+                                    : View.CONDUCTING)
+                    .withPosition(movement.device(), false);
+            movement.getTerminals()
+                    .forEach(terminal -> nodes.addAll(state.listRegion(frame, terminal, Feature.LIVE_SENSOR)));
+        }
+        return Arrays.stream(sensors)
                 .filter(sensor -> nodes.contains(state.getModel().getNode1(sensor)))
-                .forEach(sensor -> notes.add(formatNote(MessageTemplate.SENSOR_IGNORED, sensor)));
+                .mapToObj(sensor -> formatNote(MessageTemplate.SENSOR_IGNORED, sensor))
+                .toList();
+    }
+
+    private boolean mayBeLiftedByLiveSensor(Reason reason) {
+        return reason.code() == ReasonCode.ENERGIZE_EARTHED
+                || reason.code() == ReasonCode.EARTH_NOT_ISOLATED
+                || (reason.code() == ReasonCode.TAGGED && movement.isOpening());
     }
 
     /** Names each disconnector that the opening puts under load in only some worlds. */
@@ -161,25 +182,38 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
         }
     }
 
-    /** Names the overdue commands in the opening's station, and in those at the far ends of the lines that it may feed. */
-    private void addOverdueCommands(IntList switchyard, List<String> notes) {
+    /** Names the overdue commands in the opening's station, and then those at the far ends of all its lines. */
+    private void addOverdueCommands(List<String> notes) {
         GridModel model = state.getModel();
-        IntSet stations = new IntArraySet();
-        for (int index = 0; index < switchyard.size(); index++) {
-            IntList ends = model.getSectionNodes(model.getNodeSection(switchyard.getInt(index)));
-            for (int end = 0; end < ends.size(); end++) {
-                stations.add(model.getNodeStation(ends.getInt(end)));
-            }
+        int ownStation = model.getPointStation(movement.device());
+        IntSet stations = IntArraySet.of(ownStation);
+        model.getStationNodes(ownStation)
+                .forEach(node -> model.getSectionNodes(model.getNodeSection(node))
+                        .forEach(end -> stations.add(model.getNodeStation(end))));
+        List<OutstandingCommand> permits = new ArrayList<>();
+        stations.forEach(station ->
+                state.getOverdueDevices(station).forEach(device -> permits.addAll(state.getOutstanding(device))));
+        permits.removeIf(permit -> permit.phase() != OutstandingCommand.Phase.OVERDUE);
+        permits.stream()
+                .limit(MAX_OVERDUE_NOTE_COUNT)
+                .forEach(permit ->
+                        notes.add(texts.describePermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)
+                                .clause()));
+        if (permits.size() > MAX_OVERDUE_NOTE_COUNT) {
+            notes.add(formatFurtherOverdueNote(permits.subList(MAX_OVERDUE_NOTE_COUNT, permits.size())));
         }
-        int maxCount = notes.size() + MAX_OVERDUE_NOTE_COUNT;
-        stations.forEach(station -> state.getOverdueDevices(station).forEach(device -> {
-            for (OutstandingCommand permit : state.getOutstanding(device)) {
-                if (permit.phase() == OutstandingCommand.Phase.OVERDUE && notes.size() < maxCount) {
-                    notes.add(texts.describePermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)
-                            .clause());
-                }
-            }
-        }));
+    }
+
+    private static String formatFurtherOverdueNote(List<OutstandingCommand> permits) {
+        String ids = permits.stream()
+                .limit(MAX_FURTHER_OVERDUE_COUNT)
+                .map(OutstandingCommand::permitId)
+                .collect(Collectors.joining(", "));
+        int omittedCount = permits.size() - MAX_FURTHER_OVERDUE_COUNT;
+        String omission = omittedCount > 0
+                ? MessageTemplate.FURTHER_ITEMS.formatText(Map.of("count", Integer.toString(omittedCount)))
+                : "";
+        return MessageTemplate.FURTHER_OVERDUE_NOTE.formatText(Map.of("permits", ids + omission));
     }
 
     private String formatNote(MessageTemplate template, int point) {

@@ -38,6 +38,7 @@ enum MessageTemplate {
     UNKNOWN_SWITCH("{device} may be {position} ({cause})"),
     UNKNOWN_SENSOR("{device} may be wrong ({cause})"),
     OUTSTANDING_PERMIT("{holder} holds permit {permit} to {command}"),
+    MAY_RECLOSE("The tripped {device} may reclose"),
     SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe, and it could {hazard}"),
     BASIS("Permitted because {readings}{age}."),
     NO_RULE_VIOLATED("Permitted because no rule restricts this command here."),
@@ -50,6 +51,7 @@ enum MessageTemplate {
             "Warning: this opening may remove an earth from {target}. Unknown readings leave that undetermined.{details}"),
     OVERDUE_NOTE(
             "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
+    FURTHER_OVERDUE_NOTE("These further permits nearby are past their operating window and still in doubt: {permits}."),
     FURTHER_ITEMS(" and {count} more");
 
     /** Literal text at the even indices, and a parameter name at each odd one. */

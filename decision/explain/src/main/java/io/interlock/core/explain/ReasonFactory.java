@@ -86,11 +86,11 @@ final class ReasonFactory {
         return reasons;
     }
 
-    Reason explainConflict(Claim claim, boolean holdsForAllUnknowns) {
+    Reason explainConflict(Claim claim) {
         OutstandingCommand permit = requireNonNull(claim.permit());
 
-        Dependency dependency = Dependency.analyzeViolation(
-                claim.formula(), search.getSolution(claim), claim.facts(), search, holdsForAllUnknowns);
+        Dependency dependency =
+                Dependency.analyzeViolation(claim.formula(), search.getSolution(claim), claim.facts(), search, false);
         return writer.createConflictReason(permit, claim.rule(), dependency);
     }
 

@@ -14,10 +14,12 @@ import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the cause and the remedy that a {@link Reason} states. It runs no search. */
@@ -64,10 +66,20 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
     /** The command could make {@code permit} violate {@code rule}. */
     Reason createConflictReason(OutstandingCommand permit, ReasonCode rule, Dependency dependency) {
         ReasonClause finding = texts.describePermit(MessageTemplate.PERMIT_CONFLICT, permit, rule);
-        int[] points = listUncertainPoints(dependency);
+        int[] decidingPoints = listUncertainPoints(dependency);
+        OptionalInt tripped = Arrays.stream(decidingPoints)
+                .filter(this::isUncertainOnlyByTrip)
+                .findFirst();
+        int[] points = Arrays.stream(decidingPoints)
+                .filter(point -> !isUncertainOnlyByTrip(point))
+                .toArray();
         UncertainCause cause = UncertainCause.selectCause(state, points, dependency.activePoints(), null);
         if (dependency.isUndecided()) {
             finding = finding.withDetail(ReasonClause.of("Too many positions are uncertain to exclude that"));
+        } else if (tripped.isPresent()) {
+            Reference breaker = Reference.ofPoint(state.getModel(), tripped.getAsInt());
+            finding = finding.withDetail(
+                    ReasonClause.of(MessageTemplate.MAY_RECLOSE.formatText(Map.of("device", breaker.text())), breaker));
         } else if (cause != null) {
             ReasonClause condition = texts.describeCondition(cause);
             finding = finding.withDetail(condition.withClause("That is possible because " + condition.clause()));
@@ -147,6 +159,11 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
 
     private RefusalText formatText(ReasonCode code, ReasonClause finding, String remedy) {
         return RefusalText.of(state.getModel(), movement, code, finding, remedy);
+    }
+
+    private boolean isUncertainOnlyByTrip(int uncertainPoint) {
+        return !UncertainCause.isUnknown(state, uncertainPoint)
+                && state.getOutstanding(uncertainPoint).isEmpty();
     }
 
     private int[] listUncertainPoints(Dependency dependency) {

@@ -216,6 +216,8 @@ abstract class AbstractRuleTest {
     @Test
     void keepsTheCouplerClosedWhileAPermitReliesOnIt() {
         scenario = ExampleNetworks.createDoubleBusbar().addPermit(closeDevice("Q2"));
+        assertCodes(openDevice("BC"), LOAD_INTERRUPTION);
+        scenario.addPermit(closeDevice("Q2"), Phase.DISPATCHED);
         assertCodes(openDevice("BC"), LOAD_INTERRUPTION, PERMIT_CONFLICT);
     }
 
@@ -250,7 +252,7 @@ abstract class AbstractRuleTest {
                 .addBreaker("B2", "a", "b", CLOSED));
         scenario.setReading("B1", Reading.STALE);
         assertCodes(openDevice("B2"));
-        scenario.setReading("B1", Reading.CLOSED).addPermit(openDevice("B1"));
+        scenario.setReading("B1", Reading.CLOSED).addPermit(openDevice("B1"), Phase.DISPATCHED);
         assertCodes(openDevice("B2"), LOAD_INTERRUPTION);
         scenario.setMode(LOAD_INTERRUPTION, RuleMode.LOCKED);
         assertCodes(openDevice("B2"), listCodesWithConflict(LOAD_INTERRUPTION));
@@ -327,6 +329,97 @@ abstract class AbstractRuleTest {
                 .addLoad("D", "d"));
         scenario.setMode(LOAD_INTERRUPTION, RuleMode.DO_NOT_CHECK).addPermit(closeDevice("Q"), Phase.DISPATCHED);
         assertCodes(openDevice("B"));
+    }
+
+    // G -- g ==/X/==/P/== a --[B]-- (E), with X and P in parallel
+    @Test
+    void keepsADispatchedCloseFromRemovingTheIsolationOfAnEarth() {
+        buildScenario(builder.addSource("G", "g")
+                .addDisconnector("X", "g", "a", CLOSED)
+                .addDisconnector("P", "g", "a", OPEN)
+                .addBreaker("B", "a", "e", OPEN)
+                .addEarthingSwitch("E", "e", CLOSED));
+
+        assertConflictOnlyOnceDispatched(closeDevice("P"), openDevice("X"));
+    }
+
+    // G -- g ==[X]==[P]== a -- (E), with X and P in parallel
+    @Test
+    void keepsADispatchedCloseFromEnergizingAnUnknownEarth() {
+        buildScenario(addParallelBreakers().addEarthingSwitch("E", "a", OPEN));
+        scenario.setReading("E", Reading.BAD_QUALITY);
+
+        assertConflictOnlyOnceDispatched(closeDevice("P"), openDevice("X"));
+    }
+
+    // G -- g ==[X]==[P]== a --/U/-- D, with X and P in parallel
+    @Test
+    void keepsADispatchedCloseFromReloadingATravelingDisconnector() {
+        buildScenario(
+                addParallelBreakers().addDisconnector("U", "a", "b", CLOSED).addLoad("D", "b"));
+        scenario.setReading("U", Reading.INTERMEDIATE);
+
+        assertConflictOnlyOnceDispatched(closeDevice("P"), openDevice("X"));
+    }
+
+    // G --[X]-- a --[B]-- b --/U/-- c --[P]-- D
+    @Test
+    void keepsADispatchedCloseFromLoadingADisconnectorThatHasSinceTurnedUnknown() {
+        buildScenario(builder.addSource("G", "g")
+                .addBreaker("X", "g", "a", OPEN)
+                .addBreaker("B", "a", "b", CLOSED)
+                .addDisconnector("U", "b", "c", CLOSED)
+                .addBreaker("P", "c", "d", OPEN)
+                .addLoad("D", "d"));
+
+        scenario.addPermit(closeDevice("P")).setReading("U", Reading.STALE);
+        assertCodes(closeDevice("X"));
+
+        scenario.setReading("U", Reading.CLOSED)
+                .addPermit(closeDevice("P"), Phase.DISPATCHED)
+                .setReading("U", Reading.STALE);
+        assertCodes(closeDevice("X"), PERMIT_CONFLICT);
+    }
+
+    // G -- g ==[X]==[P]== a -- V, (E), with X and P in parallel
+    @Test
+    void excusesNoUnknownEarthByALiveSensorWhoseSupplyIsBeingOpened() {
+        buildScenario(addParallelBreakers().addEarthingSwitch("E", "a", OPEN).addSensor("V", "a"));
+        scenario.setReading("E", Reading.BAD_QUALITY).setReading("V", Reading.LIVE);
+        TestCommand synchronizing = new TestCommand("P", true, true);
+
+        assertConflictOnlyOnceDispatched(synchronizing, openDevice("X"));
+
+        scenario.removePermit(synchronizing);
+        scenario.addPermit(openDevice("X"), Phase.DISPATCHED);
+        assertCodes(synchronizing, ENERGIZE_EARTHED);
+    }
+
+    // G -- g ==[X]==[P]== a (V) --/U/-- D, with X and P in parallel
+    @Test
+    void protectsASynchronizingCloseWithLiveSensorsTakenAsUnknown() {
+        buildScenario(addParallelBreakers()
+                .addSensor("V", "a")
+                .addDisconnector("U", "a", "b", CLOSED)
+                .addLoad("D", "b"));
+        scenario.setReading("U", Reading.INTERMEDIATE).setReading("V", Reading.LIVE);
+
+        assertConflictOnlyOnceDispatched(new TestCommand("P", true, true), openDevice("X"));
+    }
+
+    private TestNetworkBuilder addParallelBreakers() {
+        return builder.addSource("G", "g")
+                .addBreaker("X", "g", "a", CLOSED)
+                .addLine("L", "a", "end")
+                .addSynchroCheckBreaker("P", "g", "end", OPEN);
+    }
+
+    private void assertConflictOnlyOnceDispatched(TestCommand permit, TestCommand command) {
+        assertCodes(permit);
+        scenario.addPermit(permit);
+        assertCodes(command);
+        scenario.addPermit(permit, Phase.DISPATCHED);
+        assertCodes(command, PERMIT_CONFLICT);
     }
 
     private void buildScenario(TestNetworkBuilder network) {

@@ -320,4 +320,21 @@ class CommandEvaluatorTest {
     private void assertCodes(TestCommand command, ReasonCode... expected) {
         assertThat(getReasons(command)).extracting(Reason::code).containsExactly(expected);
     }
+
+    @Test
+    void namesASuspendedSensorThatAloneForbadeEarthingASource() {
+        Scenario tieLine = new Scenario(new TestNetworkBuilder()
+                        .addSource("X", "boundary")
+                        .addLine("L", "tie", "boundary")
+                        .addEarthingSwitch("E", "tie", Position.OPEN)
+                        .addSensor("V1", "tie")
+                        .buildDefinition())
+                .setReading("V1", Reading.LIVE);
+        tieLine.getState().setOutOfService(tieLine.getModel().getPoints().requireIndex("V1"), true);
+
+        Verdict verdict = tieLine.checkCommand(TestCommand.closeDevice("E"));
+
+        assertThat(verdict.reasons()).extracting(Reason::code).doesNotContain(ReasonCode.VOLTAGE_PRESENT);
+        assertThat(verdict.notes()).singleElement().asString().contains("V1");
+    }
 }

@@ -28,7 +28,6 @@ import io.interlock.oracle.OracleColor;
 import io.interlock.oracle.OracleColoring;
 import io.interlock.oracle.TestCommand;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +53,6 @@ class EvaluatorPropertyTest {
     private enum Latitude {
         UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON,
         CONFLICT_OMITTED_BESIDE_LOCKED_REASON,
-        PREEMPTION_INSTEAD_OF_REFUSAL,
         EXTRA_PREEMPTION,
         EXTRA_CONFLICT_BESIDE_OTHER_REASON,
         NEEDLESS_REFUSAL
@@ -80,8 +78,7 @@ class EvaluatorPropertyTest {
         });
         long caseCount = SEED_COUNT * COMMANDS_PER_SEED;
         System.out.println(caseCount + " cases: " + codeCounts + ", latitude used: " + latitudeCounts);
-        assertThat(List.of(
-                        Latitude.NEEDLESS_REFUSAL, Latitude.EXTRA_PREEMPTION, Latitude.PREEMPTION_INSTEAD_OF_REFUSAL))
+        assertThat(List.of(Latitude.NEEDLESS_REFUSAL, Latitude.EXTRA_PREEMPTION))
                 .allSatisfy(latitude -> assertThat((long) latitudeCounts.getOrDefault(latitude, 0))
                         .as("%s", latitude)
                         .isLessThan(caseCount / 500));
@@ -333,6 +330,7 @@ class EvaluatorPropertyTest {
                 rebuilt.setReading(point, original.getReading(point));
             }
             original.getRetainedReadings().listEntries(0).forEach(rebuilt.getRetainedReadings()::addEntry);
+            original.getRecentTrips().listTrips().forEach(rebuilt.getRecentTrips()::addTrip);
             IntStream.range(0, testCase.getModel().getNodes().size()).forEach(node -> {
                 int section = testCase.getModel().getNodeSection(node);
                 rebuilt.setHolds(section, original.getHolds(section));
@@ -411,28 +409,18 @@ class EvaluatorPropertyTest {
         if (hasLockedViolation(verdict)) {
             return blockingIds.isEmpty() ? Set.of() : Set.of(Latitude.CONFLICT_OMITTED_BESIDE_LOCKED_REASON);
         }
-        // A blocking permit is among the endangered ones only if it is ISSUED and the command is an opening.
         List<String> endangeredIds = listPermitIds(testCase.oracle().findPreemptedPermits(command));
         List<String> preemptedIds = listPreemptedIds(verdict);
-        assertThat(blockingIds).as("blocking permits").isSubsetOf(endangeredIds);
+        assertThat(blockingIds).as("blocking permits").isEmpty();
         assertThat(endangeredIds).as("endangered permits").isSubsetOf(preemptedIds);
         assertThat(preemptedIds).allMatch(id -> isOpening(testCase) && getPhase(testCase, id) == Phase.ISSUED);
-        Set<Latitude> latitudes = EnumSet.noneOf(Latitude.class);
-        if (!blockingIds.isEmpty()) {
-            latitudes.add(Latitude.PREEMPTION_INSTEAD_OF_REFUSAL);
-        }
-        if (preemptedIds.size() > endangeredIds.size()) {
-            latitudes.add(Latitude.EXTRA_PREEMPTION);
-        }
-        return latitudes;
+        return preemptedIds.size() > endangeredIds.size() ? Set.of(Latitude.EXTRA_PREEMPTION) : Set.of();
     }
 
-    /** No overdue command blocks an opening, and an ISSUED permit only for every value of the unknown readings. */
+    /** Neither an overdue command nor an ISSUED permit blocks an opening. */
     private static void assertRefusalIsAllowed(Case testCase, String permitId) {
-        if (isOpening(testCase) && getPhase(testCase, permitId) != Phase.DISPATCHED) {
-            assertThat(listPermitIds(testCase.oracle().findUnconditionallyAffectedPermits(testCase.command())))
-                    .as("ISSUED permits that may block the opening")
-                    .contains(permitId);
+        if (isOpening(testCase)) {
+            assertThat(getPhase(testCase, permitId)).isEqualTo(Phase.DISPATCHED);
         }
     }
 

@@ -215,9 +215,7 @@ class InferenceTest {
             SwitchMovement movement = SwitchMovement.of(model, command);
             Facts permitted = facts.withStatus(device, status | Status.of(command));
             for (int count = 0; count < 8; count++) {
-                Formula formula = random.nextBoolean()
-                        ? createFormula(command.isClose())
-                        : anyOf(createFormula(command.isClose()), createFormula(command.isClose()));
+                Formula formula = random.nextBoolean() ? createFormula() : anyOf(createFormula(), createFormula());
                 IntList activePoints = selectPoints();
                 WorldSet moved = new WorldSet(permitted)
                         .withValues(IntList.of(device), command.isClose())
@@ -260,7 +258,7 @@ class InferenceTest {
         });
     }
 
-    private Formula createFormula(boolean isClose) {
+    private Formula createFormula() {
         int start = selectNode();
         int features = FEATURES.get(random.nextInt(2, FEATURES.size()));
         boolean usesFirstTerminal = random.nextBoolean();
@@ -288,7 +286,7 @@ class InferenceTest {
             default ->
                 new Literal(
                         createAtom(Frame.CONDUCTING.withMode(
-                                isClose && random.nextInt(3) == 0 ? Mode.POSSIBLE : Mode.WORLD)),
+                                random.nextInt(3) == 0 ? Mode.UNCOMMANDED_ACTIVE : Mode.WORLD)),
                         random.nextBoolean());
         };
     }

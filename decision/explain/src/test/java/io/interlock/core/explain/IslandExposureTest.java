@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.Position;
@@ -35,6 +36,7 @@ class IslandExposureTest {
                 .addSensor("V1", "a0")
                 .addSensor("V2", "b");
         Scenario scenario = new Scenario(builder.buildDefinition())
+                .setMode(ReasonCode.ENERGIZE_EARTHED, RuleMode.OVERRIDABLE)
                 .setReading("V1", Reading.LIVE)
                 .setReading("V2", Reading.LIVE);
         TestCommand first = new TestCommand("Y1", true, true);
@@ -44,9 +46,10 @@ class IslandExposureTest {
                 .setReading("E", Reading.BAD_QUALITY);
         TestCommand second = new TestCommand("Y2", true, true);
 
-        assertThat(scenario.getExpectedCodes(second)).containsExactly(ReasonCode.PERMIT_CONFLICT);
+        assertThat(scenario.getExpectedCodes(second))
+                .containsExactlyInAnyOrder(ReasonCode.ENERGIZE_EARTHED, ReasonCode.PERMIT_CONFLICT);
         assertThat(scenario.checkCommand(second).reasons())
                 .map(Reason::code)
-                .containsExactly(ReasonCode.PERMIT_CONFLICT);
+                .containsExactlyInAnyOrder(ReasonCode.ENERGIZE_EARTHED, ReasonCode.PERMIT_CONFLICT);
     }
 }

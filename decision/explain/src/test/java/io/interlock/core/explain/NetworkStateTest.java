@@ -152,7 +152,7 @@ class NetworkStateTest {
 
     /** With B closed, the side of the unknown earth is evidently live. X joins it to a second source. */
     @Test
-    void letsAnOpeningEndTheEvidenceThatASideIsLive() {
+    void letsAnOpeningEndTheEvidenceThatASideIsLiveOnlyBeforeTheDispatch() {
         Scenario tie = new Scenario(new TestNetworkBuilder()
                         .addSource("G1", "a")
                         .addSource("G2", "c")
@@ -164,11 +164,15 @@ class NetworkStateTest {
                 .setMode(ReasonCode.UNSYNCHRONIZED_PARALLEL, RuleMode.DO_NOT_CHECK)
                 .setReading("V", Reading.LIVE)
                 .setReading("E", Reading.FAULTY)
-                .addPermit(TestCommand.closeDevice("X"), Phase.DISPATCHED)
+                .addPermit(TestCommand.closeDevice("X"))
                 .setReading("B", Reading.STALE);
 
         assertThat(tie.getExpectedCodes(TestCommand.openDevice("B"))).isEmpty();
         assertThat(tie.checkCommand(TestCommand.openDevice("B")).approval()).isNotNull();
+
+        tie.addPermit(TestCommand.closeDevice("X"), Phase.DISPATCHED);
+        assertThat(tie.getExpectedCodes(TestCommand.openDevice("B"))).containsExactly(ReasonCode.PERMIT_CONFLICT);
+        assertThat(tie.checkCommand(TestCommand.openDevice("B")).approval()).isNull();
     }
 
     /** G - P - a chain of lines - Q (in travel) - C - D. The dispatched P and the command C together load Q. */

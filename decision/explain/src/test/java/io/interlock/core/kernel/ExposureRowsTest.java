@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -200,8 +201,8 @@ class ExposureRowsTest {
             ExposedRegions regions =
                     new ExposedRegions(getMovement(command), getFacts(), new ClaimChecker(prover, traversal));
             SwitchMovement permitted = getMovement(permit);
-            Category category =
-                    new Category(ReasonCode.TAGGED, false, false, Phase.DISPATCHED, permitted.kind(), permit.isClose());
+            Category category = new Category(
+                    ReasonCode.TAGGED, false, false, false, Phase.DISPATCHED, permitted.kind(), permit.isClose());
             Obligation obligation = new Obligation(
                     scenario.getState().getOutstanding(permitted.device()).getFirst(), permitted, category, 0);
             ExposureOracle oracle = createOracle();
@@ -288,10 +289,17 @@ class ExposureRowsTest {
                 .mapToObj(device -> new TestCommand(
                         model.getPoints().getId(device), scenario.getState().getReading(device) == Reading.OPEN, false))
                 .toList();
-        for (TestCommand permit : commands) {
+        // Only DISCONNECTOR_IN_TRAVEL has other rows for a synchronizing close.
+        Stream<TestCommand> synchronizingCloses = commands.stream()
+                .filter(command -> command.isClose()
+                        && command.device().startsWith("B")
+                        && commands.size() < model.getSwitchCount())
+                .map(command -> new TestCommand(command.device(), true, true));
+        for (TestCommand permit :
+                Stream.concat(commands.stream(), synchronizingCloses).toList()) {
             scenario.addPermit(permit, Phase.DISPATCHED);
             commands.stream()
-                    .filter(command -> !command.equals(permit))
+                    .filter(command -> !command.device().equals(permit.device()))
                     .forEach(command -> check.accept(new Pair(scenario, permit, command, seed)));
             scenario.removePermit(permit);
         }

@@ -164,30 +164,54 @@ class KernelComponentTest {
     }
 
     @Test
-    void alwaysProtectsACloseFromLoadingAnAdjacentDisconnectorOnRetainedReadings() {
+    void alwaysProtectsAnIssuedCloseFromLoadingAnAdjacentDisconnectorOnRetainedReadings() {
+        Category category =
+                new Category(DISCONNECTOR_IN_TRAVEL, true, true, false, Phase.ISSUED, SwitchKind.DISCONNECTOR, true);
+
+        assertThat(category.getCondition(true, false)).isEqualTo(Condition.ALWAYS);
+    }
+
+    @Test
+    void alwaysProtectsADispatchedCloseFromLoadingAnyDisconnectorOnCurrentReadings() {
         assertThat(listObligations(close))
                 .map(obligation -> obligation.category())
                 .filteredOn(category -> category.rule() == DISCONNECTOR_IN_TRAVEL
                         && category.getCondition(true, false) == Condition.ALWAYS)
-                .containsExactly(new Category(
-                        DISCONNECTOR_IN_TRAVEL, true, true, Phase.DISPATCHED, SwitchKind.DISCONNECTOR, true));
+                .containsExactlyInAnyOrder(
+                        new Category(
+                                DISCONNECTOR_IN_TRAVEL,
+                                true,
+                                false,
+                                false,
+                                Phase.DISPATCHED,
+                                SwitchKind.DISCONNECTOR,
+                                true),
+                        new Category(
+                                DISCONNECTOR_IN_TRAVEL,
+                                false,
+                                false,
+                                false,
+                                Phase.DISPATCHED,
+                                SwitchKind.DISCONNECTOR,
+                                true));
     }
 
     @Test
     void listsEachCategoryOnceExceptIssuedOnesOnCurrentReadings() {
-        int formulaCount = (ReasonCode.CHECKED_CODES.size() + 1) * SwitchKind.values().length * Action.values().length;
+        int formulaCount = (ReasonCode.CHECKED_CODES.size() + 3) * SwitchKind.values().length * Action.values().length;
 
         assertThat(Category.listAll())
                 .doesNotHaveDuplicates()
                 .hasSize(formulaCount * (2 * Phase.values().length - 1))
                 .allMatch(category -> category.isRetained() || category.phase() != Phase.ISSUED)
-                .allMatch(category -> !category.isAdjacent() || category.rule() == DISCONNECTOR_IN_TRAVEL);
+                .allMatch(category -> !(category.isAdjacent() || category.ignoresSensors())
+                        || category.rule() == DISCONNECTOR_IN_TRAVEL);
     }
 
     @Test
     void alwaysProtectsTheIsolationOfAnEarthingFromACloseCommand() {
         Category category = new Category(
-                ReasonCode.EARTH_NOT_ISOLATED, false, true, Phase.ISSUED, SwitchKind.EARTHING_SWITCH, true);
+                ReasonCode.EARTH_NOT_ISOLATED, false, true, false, Phase.ISSUED, SwitchKind.EARTHING_SWITCH, true);
 
         assertThat(category.getCondition(true, false)).isEqualTo(Condition.ALWAYS);
     }
@@ -294,7 +318,9 @@ class KernelComponentTest {
             Atom atom = new Atom(Frame.CONDUCTING.withMode(mode), 0, Feature.NONE, 1, null);
             for (Mode other : Mode.values()) {
                 assertThat(atom.impliesAtom(atom.withStart(Frame.CONDUCTING.withMode(other), 0), new WorldSet(facts)))
-                        .isEqualTo(mode == other || (mode == Mode.UNKNOWN_INACTIVE && other == Mode.UNKNOWN_ACTIVE));
+                        .isEqualTo(mode == other
+                                || (mode == Mode.UNKNOWN_INACTIVE && other == Mode.UNKNOWN_ACTIVE)
+                                || (mode == Mode.WORLD && other == Mode.UNCOMMANDED_ACTIVE));
             }
         }
     }
@@ -439,7 +465,7 @@ class KernelComponentTest {
 
     private List<Obligation> listObligations(Command command) {
         SwitchMovement movement = SwitchMovement.of(model, command);
-        return ExposureTable.listRows(movement, Phase.DISPATCHED, model).stream()
+        return ExposureTable.listRows(command, Phase.DISPATCHED, model).stream()
                 .map(row -> new Obligation(createPermit(command), movement, row.category(), row.groupMask()))
                 .toList();
     }

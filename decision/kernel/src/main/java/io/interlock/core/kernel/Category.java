@@ -11,9 +11,16 @@ import java.util.List;
  *
  * @param isAdjacent selects the part of DISCONNECTOR_IN_TRAVEL for disconnectors beside the permit, not for traveling ones
  * @param isRetained whether the formula is read on the permit's retained readings, or on the current ones
+ * @param ignoresSensors whether live sensors are taken as unknown, as in DISCONNECTOR_IN_TRAVEL for a synchronizing close
  */
 record Category(
-        ReasonCode rule, boolean isAdjacent, boolean isRetained, Phase phase, SwitchKind kind, boolean isClose) {
+        ReasonCode rule,
+        boolean isAdjacent,
+        boolean isRetained,
+        boolean ignoresSensors,
+        Phase phase,
+        SwitchKind kind,
+        boolean isClose) {
     /** What must be true of a command for a gained violation to count as a conflict. */
     enum Condition {
         NEVER,
@@ -28,9 +35,15 @@ record Category(
         for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
             for (Phase phase : Phase.values()) {
                 for (SwitchKind kind : SwitchKind.values()) {
-                    for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 8 : 4); flags++) {
-                        categories.add(
-                                new Category(rule, (flags & 4) != 0, (flags & 2) != 0, phase, kind, (flags & 1) != 0));
+                    for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 16 : 4); flags++) {
+                        categories.add(new Category(
+                                rule,
+                                (flags & 4) != 0,
+                                (flags & 2) != 0,
+                                (flags & 8) != 0,
+                                phase,
+                                kind,
+                                (flags & 1) != 0));
                     }
                 }
             }
@@ -46,10 +59,12 @@ record Category(
 
     /** The two tables of conflicts in docs/permits.md. {@code isOpening} means that the command opens a load-breaking device. */
     Condition getCondition(boolean commandCloses, boolean isOpening) {
-        if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && commandCloses) {
+        if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && commandCloses && phase == Phase.ISSUED) {
             return isAdjacent && isRetained ? Condition.ALWAYS : Condition.VIOLATES_STATE_RULE;
         } else if (isRetained != (phase == Phase.ISSUED || isOpening) || (isOpening && phase == Phase.OVERDUE)) {
             return Condition.NEVER;
+        } else if (phase != Phase.ISSUED && ReasonCode.STATE_RULES.contains(rule)) {
+            return Condition.ALWAYS;
         }
         Condition ofClose = rule == ReasonCode.EARTH_NOT_ISOLATED && kind == SwitchKind.EARTHING_SWITCH
                 ? Condition.ALWAYS

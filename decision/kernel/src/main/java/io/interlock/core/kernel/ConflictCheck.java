@@ -50,6 +50,10 @@ final class ConflictCheck {
     private final SwitchMovement movement;
     private final ClaimChecker checker;
     private final PermitIndex index;
+
+    /** The current facts, widened for an opening by the tripped breakers that an obligation may take as unknown. */
+    private final Facts regionFacts;
+
     private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
     private int deferralCount;
@@ -59,7 +63,8 @@ final class ConflictCheck {
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
-        regions = new ExposedRegions(movement, rules.facts(), checker);
+        regionFacts = movement.isOpening() ? rules.facts().withTripsAfter(Long.MIN_VALUE) : rules.facts();
+        regions = new ExposedRegions(movement, regionFacts, checker);
     }
 
     /** Returns the claims without a proof. It omits some only after one that refuses the movement. */
@@ -179,7 +184,7 @@ final class ConflictCheck {
                 not(switchyard.withMode(Mode.CERTAIN).connects(movement.node1(), movement.node2())));
         Formula leavesSensor = movement.matchEitherSide((near, far) ->
                 allOf(not(after.reaches(near, SOURCE)), after.reaches(near, LIVE_SENSOR), after.reaches(far, SOURCE)));
-        return checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), rules.facts());
+        return checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), regionFacts);
     }
 
     /** Returns the claim that the movement does not endanger {@code obligation}, or null if that is proven. */

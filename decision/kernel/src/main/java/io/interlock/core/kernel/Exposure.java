@@ -26,6 +26,7 @@ import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.rules.HoldRule;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.GridModel;
@@ -93,6 +94,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         Exposure island = new Exposure(view, SOURCE, EARTH, Extent.BOTH_LACKING);
         Exposure earth = new Exposure(view, LIVE_SENSOR, EARTH, Extent.BOTH_LACKING);
         Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
+        int knownVoltage = getKnownVoltage(category);
         return switch (category.rule()) {
             case EARTH_BOUNDARY_LOAD -> List.of();
             // A side without a source has no edge to an external network.
@@ -114,14 +116,15 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
             case DISCONNECTOR_IN_TRAVEL ->
                 category.isAdjacent()
                         ? List.of(
-                                new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | UNKNOWN_DISCONNECTOR, Extent.BAY),
+                                new Exposure(CONDUCTING, knownVoltage, VOLTAGE | UNKNOWN_DISCONNECTOR, Extent.BAY),
                                 new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.BAY),
-                                new Exposure(CONDUCTING, INFEED, INFEED, Extent.BAY),
+                                new Exposure(CONDUCTING, knownVoltage | LOAD, INFEED, Extent.BAY),
                                 new Exposure(WITHOUT_BREAKERS, NONE, UNKNOWN_DISCONNECTOR))
                         : List.of(
-                                new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | TRAVELING_DISCONNECTOR, Extent.TRAVELING),
+                                new Exposure(
+                                        CONDUCTING, knownVoltage, VOLTAGE | TRAVELING_DISCONNECTOR, Extent.TRAVELING),
                                 new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.TRAVELING),
-                                new Exposure(CONDUCTING, INFEED, INFEED, Extent.TRAVELING));
+                                new Exposure(CONDUCTING, knownVoltage | LOAD, INFEED, Extent.TRAVELING));
             case TAGGED -> List.of(new Exposure(CONDUCTING, UNHELD_SOURCE, EARTH | HOLD));
             default -> null;
         };
@@ -143,9 +146,38 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                 category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);
-            case DISCONNECTOR_IN_TRAVEL -> category.isAdjacent() ? List.of(bypass) : List.of(bypass, load);
+            case ENERGIZE_EARTHED -> listForEarthedSide(CONDUCTING, VOLTAGE);
+            case EARTH_NOT_ISOLATED ->
+                category.kind() == SwitchKind.EARTHING_SWITCH ? List.of() : listForEarthedSide(ISOLATION, INFEED);
+            case DISCONNECTOR_IN_TRAVEL -> {
+                if (category.phase() == Phase.ISSUED) {
+                    yield category.isAdjacent() ? List.of(bypass) : List.of(bypass, load);
+                }
+                // The command unloads the disconnector if the permit's side loses its voltage, or its last source or
+                // load.
+                yield List.of(
+                        bypass,
+                        new Exposure(CONDUCTING, getKnownVoltage(category), VOLTAGE),
+                        new Exposure(CONDUCTING, SOURCE | LOAD, INFEED));
+            }
             case TAGGED -> category.kind() == SwitchKind.BREAKER ? List.of(supply, loop) : List.of(supply, loop, zone);
             default -> null;
         };
+    }
+
+    /**
+     * Returns the ways in which an earthed side becomes separate from a side with {@code infeed}, or stops being evidently
+     * live. It then lacks a source, or else a live sensor.
+     */
+    private static List<Exposure> listForEarthedSide(View view, int infeed) {
+        return List.of(
+                new Exposure(view, SOURCE, infeed),
+                new Exposure(view, LIVE_SENSOR, LIVE_SENSOR),
+                new Exposure(view, LIVE_SENSOR, infeed, Extent.BOTH_SIDES));
+    }
+
+    /** Regions are searched with sensors as they read, so a sensor that {@code category} ignores must not bound one. */
+    private static int getKnownVoltage(Category category) {
+        return category.ignoresSensors() ? SOURCE : VOLTAGE;
     }
 }

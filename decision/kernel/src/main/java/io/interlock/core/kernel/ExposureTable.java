@@ -5,6 +5,7 @@ import static io.interlock.core.model.Position.OPEN;
 
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
@@ -60,11 +61,14 @@ final class ExposureTable {
         return GROUPS.get(Long.numberOfTrailingZeros(group)).exposure;
     }
 
-    /** Lists the rows of the rules that a permit for {@code movement} can violate. */
-    static List<Row> listRows(SwitchMovement movement, Phase phase, GridModel model) {
+    /** Lists the rows of the rules that a permit for {@code command} can violate. */
+    static List<Row> listRows(Command command, Phase phase, GridModel model) {
+        SwitchMovement movement = SwitchMovement.of(model, command);
         return ROWS.stream()
                 .filter(row -> row.category.phase() == phase && row.category.kind() == movement.kind())
                 .filter(row -> row.category.isClose() == movement.isClose())
+                .filter(row -> row.category.ignoresSensors()
+                        == RuleCheck.ignoresSensors(row.category.rule(), command.synchronize()))
                 .filter(row -> !Rules.getRule(row.category.rule())
                         .defineViolation(movement, RuleScope.of(model))
                         .isConstant(false))

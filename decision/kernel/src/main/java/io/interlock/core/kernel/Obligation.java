@@ -35,9 +35,20 @@ record Obligation(OutstandingCommand permit, SwitchMovement movement, Category c
         return Rules.getRule(category.rule()).defineEndangerment(movement, scope);
     }
 
-    /** The dispatch of an ISSUED permit checks a hold in the worlds in which an unknown point is open or dead. */
+    /**
+     * The dispatch of an ISSUED permit checks a hold in the worlds in which an unknown point is open or dead. A breaker that
+     * has tripped since the dispatch of a disconnector may reclose, and restore a bypass that an opening must then keep.
+     */
     Facts selectReadings(Facts current) {
-        Facts facts = category.isRetained() ? current.withRetainedReadings(permit) : current;
+        boolean countsTrips = category.isRetained()
+                && permit.isDispatched()
+                && (category.rule() == ReasonCode.DISCONNECTOR_UNDER_LOAD
+                        || category.rule() == ReasonCode.DISCONNECTOR_CHARGING);
+        Facts facts = (category.isRetained() ? current.withRetainedReadings(permit) : current)
+                .withTripsAfter(countsTrips ? permit.checkVersion() : Facts.NO_TRIPS);
+        if (category.ignoresSensors()) {
+            return facts.withSubstitution(Substitution.LIVE_SENSORS_UNKNOWN);
+        }
         return category.rule() == ReasonCode.TAGGED && !permit.isDispatched()
                 ? facts.withSubstitution(Substitution.UNKNOWN_POINTS_ACTIVE)
                 : facts;

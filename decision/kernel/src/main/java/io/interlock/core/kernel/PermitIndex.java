@@ -116,10 +116,10 @@ final class PermitIndex {
             SwitchMovement movement = SwitchMovement.of(state.getModel(), permit.command());
             int type = (movement.kind().ordinal() << 8)
                     | (permit.phase().ordinal() << 2)
-                    | (movement.isSupervised() ? 2 : 0)
+                    | (permit.command().synchronize() ? 2 : 0)
                     | (movement.isClose() ? 1 : 0);
             for (ExposureTable.Row row : rowsByPermitType.computeIfAbsent(
-                    type, unused -> ExposureTable.listRows(movement, permit.phase(), state.getModel()))) {
+                    type, unused -> ExposureTable.listRows(permit.command(), permit.phase(), state.getModel()))) {
                 if ((row.groupMask() & groupMask) != 0) {
                     obligations.add(new Obligation(permit, movement, row.category(), row.groupMask()));
                 }

@@ -39,10 +39,13 @@ record RuleCheck(
         this(movement, facts, checker, new EnumMap<>(ReasonCode.class), new EnumMap<>(ReasonCode.class));
     }
 
+    /** A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded. */
+    static boolean ignoresSensors(ReasonCode rule, boolean synchronizes) {
+        return synchronizes && rule == ReasonCode.DISCONNECTOR_IN_TRAVEL;
+    }
+
     /**
-     * A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded.
-     *
-     * <p>{@code earlier} must have the same model and command, and so the same formulas. The check of a proof is a function
+     * {@code earlier} must have the same model and command, and so the same formulas. The check of a proof is a function
      * of its formula and of the statuses that it reads. If those are unchanged, it would accept that proof again, with the
      * same support. An agreeing support alone would prove the rule, but a verifier could then reject the logged proof.
      */
@@ -50,7 +53,7 @@ record RuleCheck(
         List<Claim> violations = new ArrayList<>();
         for (ReasonCode code : movement.mayOpenAnOpenDevice(facts) ? List.<ReasonCode>of() : ReasonCode.CHECKED_CODES) {
             if (Rules.getMode(modes, code, facts.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
-                boolean ignoresSensors = synchronizes && code == ReasonCode.DISCONNECTOR_IN_TRAVEL;
+                boolean ignoresSensors = ignoresSensors(code, synchronizes);
                 if (earlier == null || !reuseCheck(code, selectFacts(ignoresSensors), earlier)) {
                     Claim claim = createClaim(Kind.COMMAND_PASSES, code, ignoresSensors);
                     if (supports.computeIfAbsent(

@@ -11,8 +11,6 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.model.Action;
-import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.SectionSet;
 import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.EntryContent;
@@ -23,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +100,6 @@ public final class DecisionVerifier {
                     : actual.isPlainRefusal(expected.networkVersion())
                             && (isUndecided(logged)
                                     || isUndecided(replayed)
-                                    || differsInPreemptibleConflict(predecessor, logged, replayed)
                                     || (isLocked(logged)
                                             && isLocked(replayed)
                                             && !Collections.disjoint(actual.reasons(), expected.reasons())));
@@ -137,32 +133,6 @@ public final class DecisionVerifier {
 
     private static List<String> listPreemptedIds(EntryContent.Answer answer) {
         return answer.preempted().stream().map(Permit::id).toList();
-    }
-
-    /** An opening preempts an ISSUED permit unless a search with a work limit finds that their conflict is certain. */
-    private static boolean differsInPreemptibleConflict(
-            InterlockState predecessor, EntryContent.Answer logged, EntryContent.Answer replayed) {
-        Decision actual = (Decision) logged.receipt().reply();
-        Decision expected = (Decision) replayed.receipt().reply();
-        GridModel model = predecessor.getModel();
-        Function<Decision, Set<ReasonCode>> otherCodes = decision -> decision.reasons().stream()
-                .filter(reason -> !isConflictWithIssuedPermit(predecessor, reason))
-                .map(Reason::code)
-                .collect(Collectors.toSet());
-        return actual.action() == Action.OPEN
-                && model.getSwitchKind(model.getPoints().findIndex(actual.device()))
-                        .isLoadBreaking()
-                && actual.reasons().size() != expected.reasons().size()
-                && (expected.outcome() == Outcome.REFUSED
-                        || !replayed.preempted().isEmpty())
-                && otherCodes.apply(actual).equals(otherCodes.apply(expected));
-    }
-
-    private static boolean isConflictWithIssuedPermit(InterlockState state, Reason reason) {
-        Permit permit = reason.code() == ReasonCode.PERMIT_CONFLICT && reason.conflict() != null
-                ? state.findOutstandingPermit(reason.conflict().permitId())
-                : null;
-        return permit != null && permit.state() == PermitState.ISSUED;
     }
 
     private static boolean isUndecided(EntryContent.Answer answer) {

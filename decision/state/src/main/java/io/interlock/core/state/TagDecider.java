@@ -31,6 +31,7 @@ final class TagDecider {
     private static final int RESERVED_EARTH_COUNT = 1_000;
 
     private static final int MAX_OWNER_COUNT = 100;
+    private static final int MAX_NAMED_SENSOR_COUNT = 4;
     private static final String HOLD_VIOLATION = "energize the section, or remove its isolation or an earth";
 
     private final DecisionContext context;
@@ -88,9 +89,19 @@ final class TagDecider {
                 node,
                 stations,
                 obstacles.isEmpty() ? null : obstacles.getFirst(),
-                request.kind() == TagKind.HOLD && context.state().getFormatLevel() >= 3
-                        ? LiveSectionWarning.findWarning(context.state().getTopology(), target)
-                        : null);
+                context.state().getFormatLevel() >= 3 ? findLiveWarning(request.kind(), target) : null);
+    }
+
+    private @Nullable String findLiveWarning(TagKind kind, int target) {
+        return switch (kind) {
+            case DO_NOT_OPERATE -> null;
+            case HOLD -> LiveSectionWarning.findWarning(context.state().getTopology(), target);
+            case PORTABLE_EARTH ->
+                context.createChecker().getEvaluator().listIgnoredSensors(target).stream()
+                        .limit(MAX_NAMED_SENSOR_COUNT)
+                        .reduce((text, note) -> text + " " + note)
+                        .orElse(null);
+        };
     }
 
     Tag joinTag(User user, Request.JoinTag request) {

@@ -74,32 +74,31 @@ class LogValidityTest {
     }
 
     @Test
-    void acceptsARefusedOpeningThatOmitsOnlyAPreemptibleConflict() {
-        for (boolean isDispatched : List.of(false, true)) {
-            interlock = new TestInterlock(new TestNetworkBuilder()
-                    .addSource("G", "a")
-                    .addBreaker("coupler", "a", "b", Position.CLOSED)
-                    .addDisconnector("Q1", "a", "b", Position.OPEN)
-                    .addLoad("D", "b")
-                    .buildDefinition());
-            Decision closing = interlock.requestPermit("alice", "Q1", CLOSE);
-            if (isDispatched) {
-                interlock.dispatchPermit(closing);
-            }
-            InterlockState predecessor = interlock.getState().copy();
-            List<Reason> reasons =
-                    interlock.requestPermit("bob", "coupler", Action.OPEN).reasons();
-            assertThat(reasons)
-                    .extracting(Reason::code)
-                    .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.LOAD_INTERRUPTION);
-            List<Reason> otherReasons = reasons.stream()
-                    .filter(reason -> reason.code() != ReasonCode.PERMIT_CONFLICT)
-                    .toList();
+    void reportsARefusedOpeningThatOmitsAConflictOrCitesAPreemptibleOne() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "a")
+                .addBreaker("coupler", "a", "b", Position.CLOSED)
+                .addDisconnector("Q1", "a", "b", Position.OPEN)
+                .addLoad("D", "b")
+                .buildDefinition());
+        Decision closing = interlock.requestPermit("alice", "Q1", CLOSE);
+        InterlockState predecessor = interlock.getState().copy();
+        List<Reason> reasons =
+                interlock.requestPermit("bob", "coupler", Action.OPEN).reasons();
+        assertThat(reasons).extracting(Reason::code).containsExactly(ReasonCode.LOAD_INTERRUPTION);
+        List<Reason> withConflict = List.of(reasons.getFirst(), Reason.of(ReasonCode.PERMIT_CONFLICT, "conflict"));
+        assertThat(verifyAsRefusal(predecessor, reasons, SafetyChecker.EVALUATOR_VERSION))
+                .isNull();
+        assertThat(verifyAsRefusal(predecessor, withConflict, SafetyChecker.EVALUATOR_VERSION))
+                .isNotNull();
 
-            String mismatch = verifyAsRefusal(predecessor, otherReasons, SafetyChecker.EVALUATOR_VERSION);
-
-            assertThat(mismatch != null).as("%s: %s", reasons, mismatch).isEqualTo(isDispatched);
-        }
+        interlock.dispatchPermit(closing);
+        predecessor = interlock.getState().copy();
+        assertThat(interlock.requestPermit("bob", "coupler", Action.OPEN).reasons())
+                .extracting(Reason::code)
+                .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.LOAD_INTERRUPTION);
+        assertThat(verifyAsRefusal(predecessor, reasons, SafetyChecker.EVALUATOR_VERSION))
+                .isNotNull();
     }
 
     /** Verifies the last decision with its result replaced by a refusal for {@code reasons}. */

@@ -5,6 +5,7 @@ import static io.interlock.core.model.Action.OPEN;
 import static io.interlock.core.state.StateFixtures.assertAccepted;
 import static io.interlock.core.state.StateFixtures.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
@@ -14,20 +15,24 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.table.StationStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Openings beside other commands, on {@link StateFixtures#createRing}. Closing c.ac needs b.ab, and moving Q2 the coupler. */
 class OpeningTest {
@@ -180,10 +185,100 @@ class OpeningTest {
     }
 
     @Test
-    void preemptsAnIssuedPermitOnlyIfTheConflictDependsOnAnUnknownReading() {
+    void keepsTheBypassThatATrippedBreakerMayRestore() {
+        interlock = createSeriesBypass(FormatLevel.NEWEST);
+        Decision closing = interlock.requestAndDispatch("Q", CLOSE);
+        interlock.changePoint("B1", PointValue.OPEN);
+
+        Decision refusal = requestOpening("B2");
+        assertRefused(refusal, ReasonCode.PERMIT_CONFLICT);
+        assertThat(refusal.reasons().getFirst().message())
+                .contains(closing.permitId(), "B1", "reclose", "The wait is at most");
+
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+        interlock.approveChange(interlock.proposeModel(
+                createSeriesBypassNetwork().addSensor("V", "a").buildDefinition()));
+        interlock.advanceSilently(3_000);
+        assertRefused(requestOpening("B2"), ReasonCode.PERMIT_CONFLICT);
+
+        interlock.advanceSilently(refusal.reasons().getFirst().remainingWaitMs());
+        assertAccepted(requestOpening("B2"));
+        interlock.reloadFollower();
+    }
+
+    @Test
+    void ignoresATripFromBeforeTheDispatch() {
+        interlock = createSeriesBypass(FormatLevel.NEWEST);
+        interlock.changePoint("B1", PointValue.OPEN);
+        interlock.changePoint("W", PointValue.CLOSED);
+        assertAccepted(interlock.requestAndDispatch("Q", CLOSE));
+        interlock.changePoint("W", PointValue.OPEN);
+
+        assertAccepted(requestOpening("B2"));
+    }
+
+    @Test
+    void storesNoTripAtFormatLevel3() {
+        interlock = createSeriesBypass(3);
+        assertAccepted(interlock.requestAndDispatch("Q", CLOSE));
+        interlock.changePoint("B1", PointValue.OPEN);
+
+        assertThatCode(() -> FormatConverter.requireLevel(interlock.getState().createSnapshot(), 3))
+                .doesNotThrowAnyException();
+    }
+
+    private static TestInterlock createSeriesBypass(int formatLevel) {
+        TestInterlock cluster =
+                new TestInterlock(createSeriesBypassNetwork().buildDefinition(), RuleModes.DEFAULTS, formatLevel);
+        cluster.connectStations();
+        return cluster;
+    }
+
+    /** G - a = b - load, where Q, W and B1-B2 each join a and b. */
+    private static TestNetworkBuilder createSeriesBypassNetwork() {
+        return new TestNetworkBuilder()
+                .addSource("G", "a")
+                .addDisconnector("Q", "a", "b", Position.OPEN)
+                .addLoadBreakSwitch("W", "a", "b", Position.OPEN)
+                .addBreaker("B1", "a", "x", Position.CLOSED)
+                .addBreaker("B2", "x", "b", Position.CLOSED)
+                .addLoad("D", "b");
+    }
+
+    /** G -[coupler]- low OO high -[a.line]- ==== -[b.line]- b.bus, with open breakers at b.bus. */
+    @Test
+    void namesEveryOverdueCommandInAStationThatIsAdjacentAtAnotherVoltageLevel() {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("coupler", "g", "low", Position.CLOSED)
+                .addTransformer("T", "low", "high")
+                .addBreaker("a.line", "high", "a.end", Position.CLOSED)
+                .selectStation("B")
+                .addBreaker("b.line", "b.end", "b.bus", Position.CLOSED)
+                .addLine("L", "a.end", "b.end");
+        List<String> devices =
+                IntStream.range(0, 10).mapToObj(index -> "F" + index).toList();
+        devices.forEach(device -> builder.addBreaker(device, "b.bus", device + ".end", Position.OPEN));
+        interlock = new TestInterlock(builder.buildDefinition());
+        List<String> permitIds = devices.stream()
+                .map(device -> interlock.requestAndDispatch(device, CLOSE).permitId())
+                .toList();
+        interlock.advanceTime(15_000);
+
+        Decision opening = requestOpening("coupler");
+
+        assertAccepted(opening);
+        assertThat(String.join(" ", opening.notes()).split("[ ,.()]+")).containsAll(permitIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void preemptsAnIssuedPermitThatItEndangers(boolean isStationSilent) {
         Decision closing = interlock.requestPermit("alice", "c.ac", CLOSE);
-        assertRefused(requestOpening("b.ab"), ReasonCode.PERMIT_CONFLICT);
-        interlock.advanceTime(3_000, "A");
+        if (isStationSilent) {
+            interlock.advanceTime(3_000, "A");
+        }
         Decision opening = requestOpening("b.ab");
         assertThat(opening.preemptedPermits()).containsExactly(closing.permitId());
         Permit preempted = interlock.findEndedPermit(closing.permitId());

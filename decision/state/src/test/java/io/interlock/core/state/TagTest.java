@@ -182,4 +182,17 @@ class TagTest {
         return (Tag) cluster.submitRequest(
                 "carol", new Request.AddTag(null, TagKind.PORTABLE_EARTH, null, null, "L", "tower 4"));
     }
+
+    @Test
+    void namesASuspendedSensorThatAloneForbadeAPortableEarth() {
+        TestInterlock cluster = StateFixtures.createInterlock();
+        cluster.changePoint("a.VT", PointValue.LIVE);
+        cluster.applyChange(new AdminAction.SuspendSensor("a.VT", 60_000));
+
+        Tag earth = (Tag) cluster.submitRequest(
+                "carol", new Request.AddTag(null, TagKind.PORTABLE_EARTH, null, null, "SPUR", "tower 4"));
+
+        assertThat(earth.warning()).isNull();
+        assertThat(earth.liveWarning()).contains("a.VT", "out of service");
+    }
 }

@@ -161,6 +161,7 @@ public final class RandomScenario {
 
     private void randomizeReading(String point) {
         boolean isSensor = point.startsWith("V");
+        boolean wasClosedBreaker = point.startsWith("B") && scenario.readings.get(point) == Reading.CLOSED;
         if (random.nextDouble() < unknownProbability) {
             scenario.setReading(point, isSensor ? Reading.BAD_QUALITY : selectElement(UNKNOWN_POSITIONS));
         } else if (isSensor) {
@@ -168,6 +169,9 @@ public final class RandomScenario {
         } else {
             scenario.setReading(
                     point, random.nextDouble() < (point.startsWith("E") ? 0.3 : 0.55) ? Reading.CLOSED : Reading.OPEN);
+        }
+        if (wasClosedBreaker && scenario.readings.get(point) == Reading.OPEN) {
+            scenario.recordTrip(point);
         }
     }
 

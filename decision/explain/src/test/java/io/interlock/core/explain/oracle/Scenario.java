@@ -11,6 +11,7 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
@@ -103,6 +104,12 @@ public final class Scenario {
         state.getRetainedReadings().recordChange(index, state.getReading(index), reading, ++version);
         state.setReading(index, reading);
         return this;
+    }
+
+    /** Records that {@code breaker} has opened without a command. */
+    void recordTrip(String breaker) {
+        oracleState.recordTrip(breaker);
+        state.getRecentTrips().addTrip(new RecentTrips.Trip(model.getPoints().requireIndex(breaker), version));
     }
 
     public Scenario setMode(ReasonCode rule, RuleMode mode) {

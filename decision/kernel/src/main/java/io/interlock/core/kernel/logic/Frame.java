@@ -90,7 +90,9 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
 
     /** Returns true only if, in each of {@code worlds}, this frame has all edges and features of {@code other}. */
     boolean includesFrame(Frame other, WorldSet worlds) {
-        return (mode == other.mode || (mode == Mode.UNKNOWN_ACTIVE && other.mode == Mode.UNKNOWN_INACTIVE))
+        return (mode == other.mode
+                        || (mode == Mode.UNKNOWN_ACTIVE && other.mode == Mode.UNKNOWN_INACTIVE)
+                        || (mode == Mode.UNCOMMANDED_ACTIVE && other.mode == Mode.WORLD))
                 && view.includesView(other.view)
                 && isAtLeastAt(positions, other, worlds)
                 && isAtLeastAt(other.positions, other, worlds);

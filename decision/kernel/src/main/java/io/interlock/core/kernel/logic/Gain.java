@@ -63,7 +63,7 @@ public record Gain(SwitchMovement movement) {
     /** Atoms are monotone, so a close can only make them true, and an opening only false. */
     private Formula deriveLiteral(Literal literal) {
         Mode mode = literal.atom().frame().mode();
-        if (mode != Mode.WORLD && (mode != Mode.POSSIBLE || !movement.isClose())) {
+        if (mode != Mode.WORLD && mode != Mode.UNCOMMANDED_ACTIVE) {
             throw new IllegalArgumentException("in mode " + mode + ", a frame does not follow the moved device");
         }
         Literal open = avoidsDevice(literal.atom(), literal.atom().start());

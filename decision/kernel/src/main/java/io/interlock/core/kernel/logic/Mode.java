@@ -24,7 +24,9 @@ public enum Mode {
     /** The world selects the executed permits. A path that this mode lacks exists for no value of the unknown readings. */
     UNKNOWN_ACTIVE,
     /** As {@link #WORLD}, but a proof may select the unknown values: one that avoids it refutes a violation for all. */
-    UNKNOWN_SELECTED;
+    UNKNOWN_SELECTED,
+    /** Every device with a permit is as in {@link #WORLD}, and every other unknown point is closed or live. */
+    UNCOMMANDED_ACTIVE;
 
     /** For each mode and status, the statuses with the same value. A proof for both values of a world needs none. */
     static final int[][] REQUIREMENTS =
@@ -50,6 +52,7 @@ public enum Mode {
             case WORLD, UNKNOWN_SELECTED -> Truth.UNCERTAIN;
             case CERTAIN -> Truth.FALSE;
             case POSSIBLE -> Truth.TRUE;
+            case UNCOMMANDED_ACTIVE -> (status & Status.PERMITS) == 0 ? Truth.TRUE : Truth.UNCERTAIN;
             case PERMITS_INACTIVE -> Truth.of((status & Status.PERMITS) == 0);
             case PERMITS_ACTIVE -> Truth.of((status & Status.PERMITS) != 0);
             case UNKNOWN_INACTIVE -> applyPermits(status, (status & Status.ACTIVE) != 0);
@@ -60,7 +63,7 @@ public enum Mode {
     /** Returns whether a subset of the permits can fix an uncertain point at {@code isClosed}, whatever its reading hides. */
     boolean isDecidedByPermits(int status, boolean isClosed) {
         return (status & Status.UNKNOWN) == 0
-                || getValue(Status.UNKNOWN) != Truth.UNCERTAIN
+                || (this != UNCOMMANDED_ACTIVE && getValue(Status.UNKNOWN) != Truth.UNCERTAIN)
                 || (this == UNKNOWN_SELECTED && (status & (isClosed ? Status.CLOSE_PERMIT : Status.OPEN_PERMIT)) != 0);
     }
 

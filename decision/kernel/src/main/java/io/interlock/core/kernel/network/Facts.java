@@ -17,15 +17,20 @@ import org.jspecify.annotations.Nullable;
  * A read-only view of a {@link NetworkState}, and the only input of a proof besides the model.
  *
  * @param checkVersion selects the {@link RetainedReadings} that replace unknown ones
+ * @param tripVersion each of the {@link RecentTrips} after this version makes its breaker unknown
  * @param replacedKey the one key that has {@code replacedStatus} instead of its own, or {@link IdIndex#ABSENT}
  */
 public record Facts(
         NetworkState state,
         long checkVersion,
+        long tripVersion,
         int replacedKey,
         int replacedStatus,
         Substitution substitution,
         Support.@Nullable Recorder recorder) {
+    /** The {@code tripVersion} of a view in which no trip counts. */
+    public static final long NO_TRIPS = Long.MAX_VALUE;
+
     private static final int[][] REQUIREMENTS_BY_FLAGS = IntStream.range(0, Support.STATUS_COUNT)
             .mapToObj(
                     flags -> Support.createRequirements((one, other) -> ((one & flags) == 0) == ((other & flags) == 0)))
@@ -42,25 +47,32 @@ public record Facts(
 
     /** Creates the view of the current readings. */
     public Facts(NetworkState state) {
-        this(state, OutstandingCommand.NO_RETENTION, IdIndex.ABSENT, 0, Substitution.NONE, null);
+        this(state, OutstandingCommand.NO_RETENTION, NO_TRIPS, IdIndex.ABSENT, 0, Substitution.NONE, null);
     }
 
     public Facts withRetainedReadings(OutstandingCommand permit) {
-        return new Facts(state, permit.checkVersion(), replacedKey, replacedStatus, substitution, recorder);
+        return new Facts(
+                state, permit.checkVersion(), tripVersion, replacedKey, replacedStatus, substitution, recorder);
+    }
+
+    public Facts withTripsAfter(long version) {
+        return version == tripVersion || state.getRecentTrips().isEmpty()
+                ? this
+                : new Facts(state, checkVersion, version, replacedKey, replacedStatus, substitution, recorder);
     }
 
     /** Returns a view in which {@code key}, and no other, has a {@code status} that may differ from the state's. */
     public Facts withStatus(int key, int status) {
-        return new Facts(state, checkVersion, key, status, substitution, recorder);
+        return new Facts(state, checkVersion, tripVersion, key, status, substitution, recorder);
     }
 
     public Facts withSubstitution(Substitution newSubstitution) {
-        return new Facts(state, checkVersion, replacedKey, replacedStatus, newSubstitution, recorder);
+        return new Facts(state, checkVersion, tripVersion, replacedKey, replacedStatus, newSubstitution, recorder);
     }
 
     /** Returns a view that reports every read to {@code newRecorder}. */
     public Facts withRecorder(Support.Recorder newRecorder) {
-        return new Facts(state, checkVersion, replacedKey, replacedStatus, substitution, newRecorder);
+        return new Facts(state, checkVersion, tripVersion, replacedKey, replacedStatus, substitution, newRecorder);
     }
 
     public GridModel getModel() {
@@ -81,6 +93,9 @@ public record Facts(
         if (checkVersion != OutstandingCommand.NO_RETENTION && (status & Status.UNKNOWN) != 0) {
             Reading retained = state.getRetainedReadings().findReading(key, checkVersion);
             status = retained == null ? status : (status & Status.PERMITS) | Status.of(retained);
+        }
+        if (tripVersion != NO_TRIPS && state.getRecentTrips().hasTripAfter(key, tripVersion)) {
+            status = (status & ~Status.ACTIVE) | Status.UNKNOWN;
         }
         if (substitution != Substitution.NONE && key < state.getNodeKey(0)) {
             status = substituteStatus(key, status);

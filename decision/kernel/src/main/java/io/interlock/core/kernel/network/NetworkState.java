@@ -9,6 +9,7 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.InseparableNodes;
+import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -40,6 +41,7 @@ public class NetworkState {
     private final byte[] readings;
     private final byte[] statuses;
     private final RetainedReadings retainedReadings;
+    private final RecentTrips recentTrips = new RecentTrips(this::updatePoint, this::findOldestDisconnectorDispatch);
     private final BitSet outOfServiceSensors = new BitSet();
     private final BitSet taggedDevices = new BitSet();
     private final BitSet heldSourceNodes = new BitSet();
@@ -76,6 +78,7 @@ public class NetworkState {
         statuses = original.statuses.clone();
         outOfServiceSensors.or(original.outOfServiceSensors);
         taggedDevices.or(original.taggedDevices);
+        recentTrips.copyTrips(original.recentTrips);
         heldSourceNodes.or(original.heldSourceNodes);
         travelingDevices.addAll(original.travelingDevices);
         outstandingByDevice.putAll(original.outstandingByDevice);
@@ -107,6 +110,11 @@ public class NetworkState {
         return retainedReadings;
     }
 
+    /** Returns the table to which the owner of this state adds each trip. */
+    public final RecentTrips getRecentTrips() {
+        return recentTrips;
+    }
+
     /** Returns the outstanding commands of {@code device}, ordered by permit id. */
     public final List<OutstandingCommand> getOutstanding(int device) {
         return outstandingByDevice.getOrDefault(device, List.of());
@@ -123,13 +131,11 @@ public class NetworkState {
         List<OutstandingCommand> commands = listOtherCommands(device, outstanding.permitId());
         commands.add(outstanding);
         commands.sort(Comparator.comparing(OutstandingCommand::permitId));
-        storeList(outstandingByDevice, device, commands);
-        updatePoint(device);
+        setOutstanding(device, commands);
     }
 
     public final void removeOutstanding(int device, String permitId) {
-        storeList(outstandingByDevice, device, listOtherCommands(device, permitId));
-        updatePoint(device);
+        setOutstanding(device, listOtherCommands(device, permitId));
     }
 
     /** Returns a new list of the outstanding commands of {@code device}, without the one with {@code permitId}. */
@@ -252,6 +258,31 @@ public class NetworkState {
 
     final IntStream streamClosedEarths() {
         return closedEarths.intStream();
+    }
+
+    private void setOutstanding(int device, List<OutstandingCommand> commands) {
+        boolean mayOutdateTrips =
+                !recentTrips.isEmpty() && getOutstanding(device).stream().anyMatch(this::isDisconnectorInWindow);
+        storeList(outstandingByDevice, device, commands);
+        updatePoint(device);
+        if (mayOutdateTrips) {
+            recentTrips.removeOutdatedTrips();
+        }
+    }
+
+    /** Returns the oldest check version of a disconnector within its operating window, or {@link Long#MAX_VALUE}. */
+    private long findOldestDisconnectorDispatch() {
+        return outstandingByDevice.values().stream()
+                .flatMap(List::stream)
+                .filter(this::isDisconnectorInWindow)
+                .mapToLong(OutstandingCommand::checkVersion)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private boolean isDisconnectorInWindow(OutstandingCommand permit) {
+        return permit.phase() == OutstandingCommand.Phase.DISPATCHED
+                && model.getSwitchKind(permit.command().device()) == SwitchKind.DISCONNECTOR;
     }
 
     private void setPortableEarths(int node, Stream<String> earthIds) {

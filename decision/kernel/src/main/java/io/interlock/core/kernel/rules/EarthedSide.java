@@ -19,11 +19,13 @@ final class EarthedSide {
 
     /**
      * A side is evidently live if it is energized, a modeled source possibly reaches it, and either a sensor on it is
-     * live or none of its earthing switches reads CLOSED.
+     * live or none of its earthing switches reads CLOSED. A device with a permit is as in the world, since a sensor cannot
+     * show a movement that is still to come.
      */
     static Formula isSeparateAndEarthed(Frame frame, int near, int far) {
-        Formula mayBeSupplied =
-                allOf(frame.reaches(far, VOLTAGE), frame.withMode(Mode.POSSIBLE).reaches(far, SOURCE));
+        Formula mayBeSupplied = allOf(
+                frame.reaches(far, VOLTAGE),
+                frame.withMode(Mode.UNCOMMANDED_ACTIVE).reaches(far, SOURCE));
         return allOf(
                 anyOf(
                         allOf(frame.reaches(far, EARTH), not(mayBeSupplied)),

@@ -244,26 +244,6 @@ public final class ProofSearch implements Prover {
         return boundsByFacts.computeIfAbsent(facts, key -> new Bounds(new WorldSet(key), workspace));
     }
 
-    /** Returns true only if, after some of the outstanding commands, no unknown reading can make {@code formula} false. */
-    public boolean holdsForAllUnknowns(Formula formula, Facts facts) {
-        if (!(solveBriefly(formula, facts) instanceof Solution.Witness witness)) {
-            return false;
-        }
-        // A device that already reads the target position of its permits stays there.
-        IntPredicate isClosed = device -> {
-            int status = facts.getStatus(device);
-            boolean readsClosed = (status & Status.ACTIVE) != 0;
-            return (status & (readsClosed ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) == 0
-                    ? readsClosed
-                    : witness.activePoints().contains(device);
-        };
-        return proveForClosedDevices(
-                        formula,
-                        facts,
-                        device -> (facts.state().getStatus(device) & Status.PERMITS) != 0 && isClosed.test(device))
-                instanceof Solution.Proof;
-    }
-
     /**
      * Tries to prove that, with the permitted devices as in the world of {@code activePoints}, {@code formula} holds
      * whatever the unknown readings are. A witness has values of the unknown readings that avoid the formula.

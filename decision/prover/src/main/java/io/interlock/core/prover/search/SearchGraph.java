@@ -70,6 +70,11 @@ final class SearchGraph {
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
             points |= 1L << position.device();
         }
+        if (facts.tripVersion() != Facts.NO_TRIPS) {
+            for (int breaker : state.getRecentTrips().getBreakers().toIntArray()) {
+                points |= 1L << breaker;
+            }
+        }
         overriddenPoints = points;
         uniformStatuses = worlds.hasAssumptions()
                 ? 0

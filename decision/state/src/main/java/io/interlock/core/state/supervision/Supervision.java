@@ -11,6 +11,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of this package. They exist from format level {@link #FORMAT_LEVEL}. */
 public final class Supervision {
+    /** The first format level whose snapshots store the {@link RecentTrips}. */
+    private static final int RECENT_TRIPS_LEVEL = 4;
+
     public static final int FORMAT_LEVEL = 2;
 
     final CopyOnWriteMap<String, AddressEvidence> evidence;
@@ -262,6 +266,9 @@ public final class Supervision {
         if (!transaction.getEvents().isEmpty()
                 || !transaction.getReportedChanges().isEmpty()) {
             new MovementTracker(this, tables, transaction).trackTransaction();
+            if (transaction.getFormatLevel() >= RECENT_TRIPS_LEVEL) {
+                addRecentTrips(tables, transaction);
+            }
         }
         alarms.applyChanges(model, alarmIdSupplier, transaction);
         if (isModelChanged) {
@@ -308,6 +315,19 @@ public final class Supervision {
                     tables.stations().getLink(index, logTimeMs),
                     getCommissioning(station, tables).isShadow(),
                     logTimeMs);
+        }
+    }
+
+    private static void addRecentTrips(NetworkTables tables, Transaction transaction) {
+        GridModel model = tables.grid().getModel();
+        for (Movement movement : transaction.getMovements()) {
+            int device = model.getPoints().requireIndex(movement.device());
+            if (MovementTracker.isPossibleTrip(model.getSwitchKind(device), movement.action(), movement.cause())) {
+                tables.grid()
+                        .getTopology()
+                        .getRecentTrips()
+                        .addTrip(new RecentTrips.Trip(device, transaction.getVersion()));
+            }
         }
     }
 }

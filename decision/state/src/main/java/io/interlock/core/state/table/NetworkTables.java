@@ -4,6 +4,7 @@ import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Tag;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
@@ -24,6 +25,7 @@ public record NetworkTables(
      *
      * @param reportedValues one code for each point, in Base64
      * @param retainedReadings those that an outstanding permit retains, oldest first
+     * @param recentTrips those since the dispatch of a disconnector that is within its operating window
      */
     public record Snapshot(
             EncodedModel model,
@@ -33,7 +35,8 @@ public record NetworkTables(
             List<TrackedPermit> permits,
             List<Tag> tags,
             List<SensorOutage> outages,
-            @SinceLevel(2) List<RetainedReading> retainedReadings) {}
+            @SinceLevel(2) List<RetainedReading> retainedReadings,
+            @SinceLevel(value = 4, omittable = true) List<RecentTrips.Trip> recentTrips) {}
 
     public static NetworkTables createEmpty(CompiledModel model) {
         VersionedTopology grid =
@@ -51,6 +54,7 @@ public record NetworkTables(
         PermitTable permits = new PermitTable(grid);
         snapshot.permits().forEach(permits::storePermit);
         snapshot.retainedReadings().forEach(grid.getTopology().getRetainedReadings()::addEntry);
+        snapshot.recentTrips().forEach(grid.getTopology().getRecentTrips()::addTrip);
         TagTable tags = new TagTable(grid);
         snapshot.tags().forEach(tags::storeTag);
         return assembleTables(grid, stations, permits, tags, snapshot.outages());
@@ -82,7 +86,8 @@ public record NetworkTables(
                 permits.getPermits(),
                 tags.getTags(),
                 outages.getValues(),
-                grid.listRetainedReadings());
+                grid.listRetainedReadings(),
+                grid.getTopology().getRecentTrips().listTrips());
     }
 
     public NetworkTables copy() {
@@ -101,12 +106,19 @@ public record NetworkTables(
                         grid.getCompiledModel().findEqualPoint(getPoint(outage.sensor()), model) != IdIndex.ABSENT)
                 .filter(outage -> migration.keepsAuthorization(getPoint(outage.sensor()), transaction))
                 .toList();
-        return assembleTables(
+        NetworkTables tables = assembleTables(
                 next,
                 stations.migrateTable(next, migration, transaction.getLogTimeMs()),
                 permits.migrateTable(next, migration, transaction),
                 tags.migrateTable(next, migration),
                 remainingOutages);
+        for (RecentTrips.Trip trip : grid.getTopology().getRecentTrips().listTrips()) {
+            int breaker = migration.getNextPoint(trip.breaker());
+            if (breaker != IdIndex.ABSENT) {
+                next.getTopology().getRecentTrips().addTrip(new RecentTrips.Trip(breaker, trip.version()));
+            }
+        }
+        return tables;
     }
 
     public void applyLinkProblems(EntryContent.LinkProblems content, Transaction transaction) {
