@@ -28,6 +28,9 @@ import org.apache.commons.csv.CSVRecord;
 public record CsvTable(List<String> columns, List<Row> rows) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 50;
+    /** The index of a name that several columns have. Reading it is an error. */
+    private static final int AMBIGUOUS_INDEX = -2;
+
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^\\p{L}\\p{N}]");
     /** The normalized form of each column name that was passed to {@link Row#get}. */
     private static final Map<String, String> NORMALIZED_NAMES = new ConcurrentHashMap<>();
@@ -39,7 +42,7 @@ public record CsvTable(List<String> columns, List<Row> rows) {
         /** Returns the trimmed cell, or an empty string if the table or this row has no such column. */
         public String get(String column) {
             int index =
-                    indexByColumn.getOrDefault(NORMALIZED_NAMES.computeIfAbsent(column, CsvTable::normalizeName), -1);
+                    findColumnIndex(indexByColumn, NORMALIZED_NAMES.computeIfAbsent(column, CsvTable::normalizeName));
             return index >= 0 && index < cells.size() ? cells.get(index) : "";
         }
 
@@ -78,7 +81,7 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             try {
                 long headerNumber = findHeader(text, format, requiredNames);
                 if (headerNumber > 0) {
-                    return readTable(text, format.builder().setLenientEof(false).get(), headerNumber);
+                    return readTable(text, format.builder().setLenientEof(false).get(), headerNumber, requiredNames);
                 }
             } catch (IOException | UncheckedIOException e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
@@ -118,7 +121,8 @@ public record CsvTable(List<String> columns, List<Row> rows) {
         }
     }
 
-    private static CsvTable readTable(String text, CSVFormat format, long headerNumber) throws IOException {
+    private static CsvTable readTable(String text, CSVFormat format, long headerNumber, List<String> requiredNames)
+            throws IOException {
         try (CSVParser parser = CSVParser.parse(text, format)) {
             Iterator<CSVRecord> records = parser.iterator();
             for (long number = 1; number < headerNumber; number++) {
@@ -127,11 +131,9 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             List<String> columns = normalizeNames(records.next());
             Map<String, Integer> indexByColumn = new HashMap<>();
             for (int index = 0; index < columns.size(); index++) {
-                String column = columns.get(index);
-                if (!column.isEmpty() && indexByColumn.put(column, index) != null) {
-                    throw new InvalidInputException("the header has the column \"" + column + "\" twice");
-                }
+                indexByColumn.merge(columns.get(index), index, (first, second) -> AMBIGUOUS_INDEX);
             }
+            requiredNames.forEach(name -> findColumnIndex(indexByColumn, name));
             List<Row> rows = new ArrayList<>();
             while (records.hasNext()) {
                 List<String> cells =
@@ -147,6 +149,15 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             }
             return new CsvTable(columns, List.copyOf(rows));
         }
+    }
+
+    /** Returns the index of the column with the normalized {@code name}, or -1 if there is none. */
+    private static int findColumnIndex(Map<String, Integer> indexByColumn, String name) {
+        int index = indexByColumn.getOrDefault(name, -1);
+        if (index == AMBIGUOUS_INDEX) {
+            throw new InvalidInputException("the header has the column \"" + name + "\" twice");
+        }
+        return index;
     }
 
     private static String trimCell(String cell) {

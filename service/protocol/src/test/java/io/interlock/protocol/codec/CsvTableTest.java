@@ -34,6 +34,15 @@ class CsvTableTest {
         assertThatThrownBy(() -> parseTable("deviceId,action\n\"Q1,OPEN\n")).hasMessageStartingWith("invalid CSV");
     }
 
+    @Test
+    void rejectsRepeatedColumnOnlyIfItIsRead() {
+        CsvTable.Row row = parseTable("Limit +,deviceId,Limit -,action\n1,Q1,2,OPEN")
+                .rows()
+                .getFirst();
+        assertThat(row.get("action")).isEqualTo("OPEN");
+        assertThatThrownBy(() -> row.get("limit")).hasMessageContaining("\"limit\" twice");
+    }
+
     private static CsvTable parseTable(String text) {
         return CsvTable.parse(text.getBytes(UTF_8), List.of("deviceId", "action"));
     }
