@@ -233,6 +233,8 @@ class CgmesMappingTest extends ImportTestBase {
 
     @Test
     void replacesEquivalentWhenBothSidesArePresent() {
+        document.addAuthority("utility");
+        secondDocument.addAuthority("neighbor");
         document.addLineNode("x")
                 .addObject("BoundaryPoint", "point", formatReference("BoundaryPoint.ConnectivityNode", "x"))
                 .addEquipment("ACLineSegment", "L1", "a2", "x")

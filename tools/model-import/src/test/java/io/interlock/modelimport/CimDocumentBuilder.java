@@ -41,6 +41,13 @@ final class CimDocumentBuilder {
         return this;
     }
 
+    CimDocumentBuilder addAuthority(String authority) {
+        return addXml("""
+                <md:FullModel xmlns:md="http://iec.ch/TC57/61970-552/ModelDescription/1#" rdf:about="urn:uuid:model">
+                  <md:Model.modelingAuthoritySet>%s</md:Model.modelingAuthoritySet>
+                </md:FullModel>""".formatted(authority));
+    }
+
     CimDocumentBuilder addObject(String className, String id, String... properties) {
         return addXml(
                 "<cim:%s rdf:ID=\"_%s\">%s</cim:%s>".formatted(className, id, String.join("", properties), className));

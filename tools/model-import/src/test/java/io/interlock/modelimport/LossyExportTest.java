@@ -3,6 +3,7 @@ package io.interlock.modelimport;
 import static io.interlock.modelimport.CimDocumentBuilder.formatReference;
 import static io.interlock.modelimport.CimDocumentBuilder.formatValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
@@ -12,6 +13,7 @@ import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.modelimport.assembly.ImportWarning;
+import io.interlock.modelimport.overlay.Question;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,10 +59,10 @@ class LossyExportTest extends ImportTestBase {
 
     @ParameterizedTest
     @CsvSource({
-        "Disconnector, grounded, false, n3, EARTHING_SWITCH, true",
+        "Disconnector, grounded, false, n3, DISCONNECTOR, true",
         "GroundDisconnector, grounded, false, m1, EARTHING_SWITCH, true",
-        "Disconnector, grounded, true, m1, EARTHING_SWITCH, false",
-        "Disconnector, x, true, n3, EARTHING_SWITCH, false",
+        "Disconnector, grounded, true, m1, DISCONNECTOR, true",
+        "Disconnector, x, true, n3, DISCONNECTOR, true",
         "GroundDisconnector, x, true, n3, EARTHING_SWITCH, false",
         "Disconnector, x, true, m1, DISCONNECTOR, true",
         "Disconnector, x, false, n3, DISCONNECTOR, true"
@@ -178,6 +180,87 @@ class LossyExportTest extends ImportTestBase {
         assertThat(result.model().getDefinition().nodes())
                 .extracting(Node::nominalKv)
                 .containsOnly(132.0, 0.4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"grounded, false, grounded#earth", "grounded, true, earth", "x, true, earth"})
+    void keepsConductorAndEarthOfAmbiguousNode(String node, boolean hasGround, String expectedEarthId) {
+        document.addSwitch("Disconnector", "X", true, "n2", node).addSwitch("Disconnector", "Y", true, "n3", node);
+        if (hasGround) {
+            document.addEquipment("Ground", "earth", node);
+        }
+        var result = importWithOverlay(document.buildXml(), "kind,,unconfirmed_disconnector,EARTHING_SWITCH");
+        assertThat(result.model().getDefinition().switches())
+                .extracting(Switch::id, Switch::node1, Switch::node2, Switch::kindUnconfirmed)
+                .contains(
+                        tuple("X", "n2", node, true),
+                        tuple("Y", "n3", node, true),
+                        tuple(expectedEarthId, node, null, false));
+        assertThat(result.questions()).extracting(Question::id).contains("X", "Y");
+
+        result = importWithOverlay(document.buildXml(), "kind,X,,EARTHING_SWITCH", "kind,Y,,EARTHING_SWITCH");
+        assertThat(result.model().getDefinition().switches())
+                .filteredOn(device -> device.kind() == SwitchKind.EARTHING_SWITCH)
+                .extracting(Switch::id, Switch::node1, Switch::kindUnconfirmed)
+                .containsExactly(tuple("X", "n2", false), tuple("Y", "n3", false));
+
+        result = importWithOverlay(document.buildXml(), "kind,X,,DISCONNECTOR", "kind,Y,,DISCONNECTOR");
+        assertThat(getWarnedIds(result, ImportWarning.KIND_UNCONFIRMED)).isEmpty();
+        assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH)).hasSize(hasGround ? 1 : 0);
+    }
+
+    @Test
+    void keepsConductorOfLiveNodeNamedLikeEarth() {
+        document.addSwitch("Disconnector", "X", false, "n3", "grounded")
+                .addSwitch("Disconnector", "Y", false, "m1", "grounded");
+        var result = importXml(document.buildXml());
+        assertThat(List.of(getSwitch(result, "X"), getSwitch(result, "Y")))
+                .extracting(Switch::node2)
+                .containsOnly("grounded");
+        assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Terminal, G.t1, ACDCTerminal.connected", "EnergySource, G, Equipment.inService"})
+    void marksClosedDeadEndOfIdleSource(String className, String id, String property) {
+        document.addSwitch("Disconnector", "X", false, "bus", "x")
+                .updateObject(className, id, formatValue(property, false));
+        assertUnconfirmedKind("X", SwitchKind.EARTHING_SWITCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SynchronousMachine", "EquivalentInjection"})
+    void marksClosedDeadEndOfIsolatedSource(String className) {
+        document.addEquipment(className, "G2", "m1").addSwitch("Disconnector", "X", false, "m1", "x");
+        assertUnconfirmedKind("X", SwitchKind.EARTHING_SWITCH);
+    }
+
+    @Test
+    void marksClosedDeadEndBehindDisconnectedLine() {
+        document.addEquipment("ACLineSegment", "L", "n3", "y")
+                .updateObject("Terminal", "L.t1", formatValue("ACDCTerminal.connected", false))
+                .addSwitch("Disconnector", "X", false, "y", "x");
+        assertUnconfirmedKind("X", SwitchKind.EARTHING_SWITCH);
+    }
+
+    @Test
+    void marksLiveDeadEndThatIsNormallyOpen() {
+        document.addSwitch("Disconnector", "X", true, "n3", "x")
+                .updateObject("Switch", "X", formatValue("Switch.open", false));
+        assertUnconfirmedKind("X", SwitchKind.DISCONNECTOR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Jumper, n3", "Fuse, n3", "Cut, n3", "Disconnector, x"})
+    void rejectsRemovalOfClosedSwitchWithAnotherRole(String className, String node) {
+        document.addSwitch(className, "X", false, "m1", node);
+        assertThatThrownBy(() -> importWithOverlay(document.buildXml(), "remove,X,,yes"))
+                .hasMessageContainingAll("'X'", "closed in this export");
+    }
+
+    private void assertUnconfirmedKind(String id, SwitchKind expectedKind) {
+        Switch device = getSwitch(importXml(document.buildXml()), id);
+        assertThat(tuple(device.kind(), device.kindUnconfirmed())).isEqualTo(tuple(expectedKind, true));
     }
 
     private void addMeasurement(String id, String type, String properties) {

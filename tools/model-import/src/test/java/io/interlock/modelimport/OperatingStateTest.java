@@ -124,4 +124,13 @@ class OperatingStateTest extends ImportTestBase {
         assertThat(getSwitch(importXml(document.buildXml()), "X").normalPosition())
                 .isEqualTo(Position.OPEN);
     }
+
+    @Test
+    void asksAboutIidmLoadThatWasAnAsynchronousMachine() {
+        String xml = buildIidm("p0='0' q0='0'", "<property name='CGMES.originalClass' value='AsynchronousMachine'/>");
+        ModelImporter.Result result = importXml(xml);
+        assertThat(getRoles(result)).containsEntry("D", EquipmentRole.SOURCE);
+        assertThat(getWarnedIds(result, ImportWarning.INFEED_LOAD)).containsExactly("D");
+        assertThat(getRoles(importWithOverlay(xml, "infeed,D,,no"))).containsEntry("D", EquipmentRole.LOAD);
+    }
 }

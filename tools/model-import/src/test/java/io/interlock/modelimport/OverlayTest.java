@@ -99,6 +99,10 @@ class OverlayTest extends ImportTestBase {
             keep,A.wire,,yes,1              | "terminal" must be empty
             external_network,G,,No          | expected the name of a network
             customer,D,,yes;customer,D,,no  | contradicts line 2
+            external_network,G,,NULL        | expected the name of a network
+            add_sensor,TIE,,yes,B,VT;add_sensor,TIE,,no,B | contradicts line 2
+            add_sensor,TIE,,no,2;add_sensor,TIE,,yes,B    | contradicts line 2
+            add_sensor,TIE,,yes;add_sensor,TIE,,no,B      | contradicts line 2
             remove,A Q0/1,,yes              | closed in this export
             add_sensor,T,,yes,B,VT          | new_id needs one terminal
             add_sensor,D,,yes,,A.Q8         | duplicate id
@@ -150,5 +154,13 @@ class OverlayTest extends ImportTestBase {
     void rejectsAClassRowWithAnInvalidTerminal() {
         assertThatThrownBy(() -> importWithOverlay(xml, "add_sensor,,line,yes,#N/A"))
                 .hasMessageContaining("terminal is '#N/A'");
+    }
+
+    @Test
+    void addsOneDeviceForEquivalentRows() {
+        var result = importWithOverlay(xml, "add_sensor,TIE,,yes,2", "add_sensor,TIE,,yes,B");
+        assertThat(result.model().getDefinition().voltageSensors())
+                .extracting(VoltageSensor::id)
+                .containsExactly("TIE#voltage2");
     }
 }

@@ -1,6 +1,7 @@
 package io.interlock.modelimport.assembly;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +18,13 @@ final class EarthDetector {
         EARTH,
         /** All its switches are declared earthing switches. */
         DECLARED,
-        /** It is named like the earth. */
+        /** It is named like the earth, and cannot be a conductor between two switches. */
         NAME,
         /** It holds one switch and nothing else. */
         DEAD_END,
-        /** It holds only disconnectors, which may be in series or may share an earth. */
+        /** A {@link #JUNCTION} without an earth that is named like the earth, and was not live. */
+        NAMED_JUNCTION,
+        /** It holds only disconnectors, and may be either a conductor or the earth. */
         JUNCTION,
         NONE
     }
@@ -37,7 +40,7 @@ final class EarthDetector {
     EarthDetector(SourceNetwork network) {
         this.network = network;
         graph = new EquipmentGraph(network);
-        liveNodes = graph.findSuppliedNodes(item -> !item.open());
+        liveNodes = findLiveNodes(network, graph);
     }
 
     Evidence getEvidence(String node) {
@@ -56,22 +59,24 @@ final class EarthDetector {
                 switches.stream().noneMatch(item -> item.role().isLoadBreaking());
         boolean isNamed = hasOnlyIsolators
                 && EARTH_NAME.matcher(network.getNodeName(node)).find();
-        if (graph.hasRole(node, EquipmentRole.EARTH)
-                && (switches.size() == 1
-                        || declaredCount == switches.size()
-                        || isNamed
-                        || (hasOnlyIsolators && joinsOneBay(node, switches)))) {
+        boolean hasEarth = graph.hasRole(node, EquipmentRole.EARTH);
+        boolean mayBeConductor = switches.size() > 1
+                && declaredCount < switches.size()
+                && !(hasOnlyIsolators && isDeclaredEarthSide(node, switches));
+        if (hasEarth && !mayBeConductor) {
             return Evidence.EARTH;
         }
         if (declaredCount == switches.size()) {
             return Evidence.DECLARED;
         }
-        if (isNamed) {
-            return Evidence.NAME;
-        }
-        // The earth cannot have been live when the export was made.
+        // The earth cannot have been live when the export was made. Evidence to the contrary needs a confirmation.
         if (liveNodes.contains(node)) {
-            return Evidence.NONE;
+            boolean isNormallyOpenEnd =
+                    switches.size() == 1 && network.hasWarning(ImportWarning.POSITION_NOT_NORMAL, switches.getFirst());
+            return hasOnlyIsolators && (hasEarth || isNamed || isNormallyOpenEnd) ? Evidence.JUNCTION : Evidence.NONE;
+        }
+        if (isNamed && !hasEarth) {
+            return mayBeConductor ? Evidence.NAMED_JUNCTION : Evidence.NAME;
         }
         if (switches.size() == 1) {
             // A dead end outside every station leads to another network.
@@ -80,20 +85,44 @@ final class EarthDetector {
         return hasOnlyIsolators ? Evidence.JUNCTION : Evidence.NONE;
     }
 
-    /** No bay has a conductor that merely joins two of its own nodes through two disconnectors. */
-    private boolean joinsOneBay(String node, List<Equipment> switches) {
-        List<String> farNodes = switches.stream()
+    /** Returns whether a declared earthing switch joins {@code node} to a node that is certainly a conductor. */
+    private boolean isDeclaredEarthSide(String node, List<Equipment> switches) {
+        return switches.stream()
+                .filter(item -> item.role() == EquipmentRole.EARTHING_SWITCH)
                 .flatMap(item -> item.nodes().stream())
-                .filter(end -> !end.equals(node))
-                .distinct()
-                .toList();
-        return farNodes.stream().anyMatch(start -> {
-            Set<String> bay = graph.findReachableNodes(
-                    List.of(start),
-                    item -> item.isSeriesSwitch()
-                            && item.nodes().stream()
-                                    .noneMatch(end -> end.equals(node) || graph.hasRole(end, EquipmentRole.BUSBAR)));
-            return farNodes.stream().filter(bay::contains).count() > 1;
-        });
+                .filter(end -> !end.equals(node) && !graph.hasRole(end, EquipmentRole.EARTH))
+                .flatMap(end -> graph.getConductors(end).stream())
+                .map(Equipment::role)
+                .anyMatch(role -> role.isLoadBreaking() || (!role.isSwitch() && role != EquipmentRole.SHUNT));
+    }
+
+    /**
+     * Returns the nodes of the islands that were in operation at the time of the export. An earthed generator or tie
+     * line is still a source, so an island also needs a closed breaker, and a load or a second closed breaker.
+     */
+    private static Set<String> findLiveNodes(SourceNetwork network, EquipmentGraph graph) {
+        Set<String> visitedNodes = new HashSet<>();
+        Set<String> liveNodes = new HashSet<>();
+        for (Equipment source : network.getEquipment()) {
+            if (source.role() != EquipmentRole.SOURCE
+                    || !network.isActive(source)
+                    || visitedNodes.containsAll(source.nodes())) {
+                continue;
+            }
+            Set<String> island = graph.findReachableNodes(source.nodes(), network::isActive);
+            visitedNodes.addAll(island);
+            List<EquipmentRole> roles = island.stream()
+                    .flatMap(node -> graph.getConductors(node).stream())
+                    .filter(network::isActive)
+                    .distinct()
+                    .map(Equipment::role)
+                    .toList();
+            long breakerCount =
+                    roles.stream().filter(EquipmentRole::isLoadBreaking).count();
+            if (breakerCount > 1 || (breakerCount == 1 && roles.contains(EquipmentRole.LOAD))) {
+                liveNodes.addAll(island);
+            }
+        }
+        return liveNodes;
     }
 }

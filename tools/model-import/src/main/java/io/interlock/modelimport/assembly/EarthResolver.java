@@ -6,11 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Reduces every way of modeling an earth to a one-terminal earthing switch, and marks the switches that may be one. */
 final class EarthResolver {
     private final SourceNetwork network;
     private final Set<String> resolvedIds = new HashSet<>();
+    private final Set<String> possibleEarthNodes = new TreeSet<>();
 
     private EarthResolver(SourceNetwork network) {
         this.network = network;
@@ -23,6 +25,7 @@ final class EarthResolver {
         resolver.resolveSwitches(Evidence.DECLARED);
         resolver.resolveSwitches(Evidence.DEAD_END);
         resolver.resolveSwitches(Evidence.NONE);
+        resolver.addPossibleEarths();
         resolver.resolveDirectEarths();
     }
 
@@ -64,8 +67,10 @@ final class EarthResolver {
     private Equipment resolveSwitch(Equipment item, int earthSide, Evidence evidence) {
         Equipment earthingSwitch = item.withRole(EquipmentRole.EARTHING_SWITCH)
                 .withNodes(List.of(item.nodes().get(1 - earthSide)));
+        // Turning the switches of a junction into earthing switches removes a conductor, so only their own rows can.
+        boolean isConvertible = evidence.compareTo(Evidence.DEAD_END) <= 0;
         if (item.role() == EquipmentRole.EARTHING_SWITCH) {
-            if (evidence.compareTo(Evidence.JUNCTION) >= 0) {
+            if (!isConvertible) {
                 network.addError(
                         item.getLabel(),
                         "both terminals connect to other equipment, so its earth side is unknown."
@@ -86,8 +91,6 @@ final class EarthResolver {
         }
         resolvedIds.add(item.id());
         String className = getUnconfirmedClass(item.role());
-        // Turning the switches of a junction into earthing switches removes a conductor, so only their own rows can.
-        boolean isConvertible = evidence != Evidence.JUNCTION;
         EquipmentRole answeredRole = network.findRow(Setting.KIND, item, List.of(className))
                 .map(row -> EquipmentRole.valueOf(row.value()))
                 .orElse(null);
@@ -96,8 +99,19 @@ final class EarthResolver {
         }
         network.addClass(className, item.id());
         network.addWarning(ImportWarning.KIND_UNCONFIRMED, item.id());
+        if (evidence == Evidence.NAMED_JUNCTION) {
+            possibleEarthNodes.add(item.nodes().get(earthSide));
+        }
         // As an earthing switch it also protects its section when it is closed locally.
         return isConvertible && !item.role().isLoadBreaking() ? earthingSwitch : item;
+    }
+
+    /** With an earth on their common node, unconfirmed series switches also protect as earthing switches do. */
+    private void addPossibleEarths() {
+        for (String node : possibleEarthNodes) {
+            network.addEquipment(new Equipment(
+                    node + "#earth", null, "earth node", EquipmentRole.EARTH, List.of(node), null, false));
+        }
     }
 
     private void resolveDirectEarths() {

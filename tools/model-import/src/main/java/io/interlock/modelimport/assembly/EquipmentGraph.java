@@ -38,12 +38,21 @@ final class EquipmentGraph {
     }
 
     Set<String> findReachableNodes(Collection<String> startNodes, Predicate<Equipment> conducts) {
+        return findReachableNodes(startNodes, conducts, node -> true);
+    }
+
+    /** The search enters only the nodes that {@code nodeFilter} accepts. */
+    Set<String> findReachableNodes(
+            Collection<String> startNodes, Predicate<Equipment> conducts, Predicate<String> nodeFilter) {
         Set<String> visited = new HashSet<>(startNodes);
         Deque<String> queue = new ArrayDeque<>(startNodes);
         while (!queue.isEmpty()) {
             for (Equipment item : getAttached(queue.remove())) {
                 if (conducts.test(item)) {
-                    item.nodes().stream().filter(visited::add).forEach(queue::add);
+                    item.nodes().stream()
+                            .filter(nodeFilter)
+                            .filter(visited::add)
+                            .forEach(queue::add);
                 }
             }
         }

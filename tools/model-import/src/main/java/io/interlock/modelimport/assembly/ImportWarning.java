@@ -9,6 +9,11 @@ public enum ImportWarning {
             "The network was converted from CGMES, which can drop conductors; import the CGMES files instead."),
     BOUNDARY_SOURCE(
             "Conductors that leave the model end in a source; in an overlay, set external_network on those that are synchronous."),
+    BOUNDARY_UNCONFIRMED(
+            "The export does not show whether another network feeds these nodes; each is a source, unless an overlay sets infeed to no."),
+    DC_BOUNDARY_SOURCE("The ends of DC links are sources; only an overlay row for the id sets their external_network."),
+    EQUIVALENT_REPLACED(
+            "These equivalent injections were omitted, because two modeling authorities reach their boundary point."),
     KIND_UNCONFIRMED("These switches may be earthing switches, and cannot be closed until an overlay sets their kind."),
     OVERLAY_ROW_UNMATCHED("These rows match no element to which their setting applies, and had no effect."),
     VOLTS_CONVERTED("Nominal voltages were converted from volts to kilovolts."),
@@ -29,7 +34,8 @@ public enum ImportWarning {
     BOTH_ENDS_ON_ONE_NODE("Equipment with both ends on one node got an auxiliary node that is joined to the first."),
     POSITION_MISSING("Switches without a position in the source are normally closed."),
     POSITION_NOT_NORMAL("These switches were not in their normal position (Switch.normalOpen), which the model keeps."),
-    INFEED_LOAD("Loads with negative active power are sources, unless an overlay sets infeed to no.");
+    INFEED_LOAD(
+            "Loads with negative active power, and converted asynchronous machines, are sources, unless an overlay sets infeed to no.");
 
     private final String message;
 

@@ -14,14 +14,12 @@ import io.interlock.core.model.SwitchKind;
 import io.interlock.modelimport.assembly.SourceNetwork.Location;
 import io.interlock.modelimport.overlay.OverlayRow;
 import io.interlock.modelimport.overlay.Setting;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the assembly steps on a source network and emits its model. */
 public final class ModelAssembler {
@@ -46,7 +44,8 @@ public final class ModelAssembler {
         overlay.convertInfeedLoads();
         NodeMerger.mergeNodes(network);
         EarthResolver.resolveEarths(network);
-        addSourcesAtLineEnds(network);
+        BoundarySources.addSourcesAtLineEnds(network);
+        overlay.removeUnconfirmedSources();
         NodeLocator.locateNodes(network);
         overlay.addDevices();
         GapInserter.insertGaps(network);
@@ -54,33 +53,6 @@ public final class ModelAssembler {
         QuestionFinder.classifySourceBreakers(network);
         network.throwIfInvalid();
         return new ModelAssembler(network).buildModel();
-    }
-
-    /** Adds the source that stands for the unknown network beyond {@code node}. */
-    public static void addBoundarySource(SourceNetwork network, String node, @Nullable String name) {
-        String id = node + "#boundary";
-        network.addEquipment(new Equipment(id, name, "boundary", EquipmentRole.SOURCE, List.of(node), null, false));
-        network.addWarning(ImportWarning.BOUNDARY_SOURCE, id);
-    }
-
-    /** A conductor that ends outside every station leaves the model. */
-    private static void addSourcesAtLineEnds(SourceNetwork network) {
-        Set<EquipmentRole> passiveRoles = EnumSet.of(
-                EquipmentRole.BUSBAR,
-                EquipmentRole.CONNECTION,
-                EquipmentRole.PART_OF_LINE,
-                EquipmentRole.EARTH,
-                EquipmentRole.EARTHING_SWITCH);
-        network.groupEquipmentByNode().forEach((node, attached) -> {
-            List<Equipment> conductors = attached.stream()
-                    .filter(item -> !passiveRoles.contains(item.role()))
-                    .toList();
-            if (network.getLocation(node).station() == null
-                    && conductors.size() == 1
-                    && conductors.getFirst().nodes().size() > 1) {
-                addBoundarySource(network, node, conductors.getFirst().name());
-            }
-        });
     }
 
     private ModelDefinition buildModel() {
@@ -112,9 +84,11 @@ public final class ModelAssembler {
             case LINE -> model.addLine(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case TRANSFORMER -> model.addTransformer(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case SOURCE -> {
-                String externalNetwork = network.findRow(Setting.EXTERNAL_NETWORK, item)
-                        .map(OverlayRow::value)
-                        .orElse(null);
+                // A row for a class would make a DC link synchronous with its other end, or with the AC neighbors.
+                Optional<OverlayRow> row = network.hasWarning(ImportWarning.DC_BOUNDARY_SOURCE, item)
+                        ? network.findRow(Setting.EXTERNAL_NETWORK, item, List.of())
+                        : network.findRow(Setting.EXTERNAL_NETWORK, item);
+                String externalNetwork = row.map(OverlayRow::value).orElse(null);
                 emitAtEachNode(
                         item, nodes, (id, node) -> model.addSource(new Source(id, item.name(), node, externalNetwork)));
             }

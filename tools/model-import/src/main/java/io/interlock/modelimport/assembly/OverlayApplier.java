@@ -3,8 +3,10 @@ package io.interlock.modelimport.assembly;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.modelimport.overlay.OverlayRow;
 import io.interlock.modelimport.overlay.Setting;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -42,6 +44,14 @@ final class OverlayApplier {
                 : item);
     }
 
+    /** Removes each unconfirmed boundary source for which the overlay sets infeed to no. */
+    void removeUnconfirmedSources() {
+        network.replaceEquipment(item -> network.hasWarning(ImportWarning.BOUNDARY_UNCONFIRMED, item)
+                        && !network.isEnabled(Setting.INFEED, item, true)
+                ? item.withRole(EquipmentRole.REMOVED).withNodes(List.of())
+                : item);
+    }
+
     void addDevices() {
         addDevices(Setting.ADD_EARTHING_SWITCH, EquipmentRole.EARTHING_SWITCH, "earth");
         addDevices(Setting.ADD_SENSOR, EquipmentRole.VOLTAGE_SENSOR, "voltage");
@@ -52,10 +62,14 @@ final class OverlayApplier {
             if (!item.role().isRemovable() || !network.isEnabled(Setting.REMOVE, item, false)) {
                 return item;
             }
-            if (item.isSeriesSwitch() && !item.open()) {
+            // A confirmed earthing switch is exempt, because that of a neutral is removed in either position.
+            boolean mayBeSeriesSwitch = item.isSeriesSwitch()
+                    || network.hasWarning(ImportWarning.FIXED_LINK, item)
+                    || network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item);
+            if (mayBeSeriesSwitch && !item.open()) {
                 network.addError(
                         item.getLabel(),
-                        "the overlay removes it, but it is closed in this export, so a live section would look isolated");
+                        "the overlay removes it, but it is closed in this export, so a live or earthed section would look isolated");
             }
             return item.withRole(EquipmentRole.REMOVED).withNodes(List.of());
         });
@@ -76,8 +90,14 @@ final class OverlayApplier {
                 .filter(item -> item.role() == role)
                 .forEach(item -> equippedNodes.addAll(item.nodes()));
         for (Equipment item : List.copyOf(network.getEquipment())) {
-            for (OverlayRow row : network.findRows(setting, item)) {
+            List<OverlayRow> rows = network.findRows(setting, item);
+            rejectContradictions(item, rows);
+            Set<Map.Entry<Integer, String>> addedDevices = new HashSet<>();
+            for (OverlayRow row : rows) {
                 for (int index : selectTerminals(item, row)) {
+                    if (!addedDevices.add(Map.entry(index, row.newId()))) {
+                        continue;
+                    }
                     String node = item.nodes().get(index);
                     // A row for a class leaves out taps, and nodes that have such a device.
                     boolean isInSwitchyard = graph.getConductors(node).stream().anyMatch(Equipment::isSeriesSwitch);
@@ -98,17 +118,35 @@ final class OverlayApplier {
         }
     }
 
+    /** Rows can name one terminal by its number, by its station, or by an empty cell. */
+    private void rejectContradictions(Equipment item, List<OverlayRow> rows) {
+        Map<Integer, OverlayRow> rowsByTerminal = new HashMap<>();
+        for (OverlayRow row : rows) {
+            for (int index : matchTerminals(getTerminalStations(item), row)) {
+                row.requireSameValue(rowsByTerminal.computeIfAbsent(index, unused -> row), item.id());
+            }
+        }
+    }
+
+    private List<String> getTerminalStations(Equipment item) {
+        return item.nodes().stream()
+                .map(node -> Objects.toString(network.getLocation(node).station(), ""))
+                .toList();
+    }
+
+    private static int[] matchTerminals(List<String> stations, OverlayRow row) {
+        return IntStream.range(0, stations.size())
+                .filter(index -> List.of("", String.valueOf(index + 1), (index + 1) + ".0", stations.get(index))
+                        .contains(row.terminal()))
+                .toArray();
+    }
+
     private int[] selectTerminals(Equipment item, OverlayRow row) {
         if (!row.isEnabled()) {
             return new int[0];
         }
-        List<String> stations = item.nodes().stream()
-                .map(node -> Objects.toString(network.getLocation(node).station(), ""))
-                .toList();
-        int[] indexes = IntStream.range(0, stations.size())
-                .filter(index -> List.of("", String.valueOf(index + 1), (index + 1) + ".0", stations.get(index))
-                        .contains(row.terminal()))
-                .toArray();
+        List<String> stations = getTerminalStations(item);
+        int[] indexes = matchTerminals(stations, row);
         if (indexes.length == 0 && !row.id().isEmpty()) {
             network.addWarning(
                     ImportWarning.OVERLAY_ROW_UNMATCHED, row.getLabel() + ": its terminals are at " + stations);

@@ -43,6 +43,10 @@ public final class QuestionFinder {
                 ImportWarning.INFEED_LOAD.getClassName(),
                 "Can feed in (yes or no)? It is a source until answered.");
         finder.askAboutClass(
+                Setting.INFEED,
+                ImportWarning.BOUNDARY_UNCONFIRMED.getClassName(),
+                "Can a network outside the export feed this node (yes or no)? It is a source until answered.");
+        finder.askAboutClass(
                 Setting.SYNCHRO_CHECK,
                 SOURCE_BREAKER_CLASS,
                 "Has a synchronizer (yes or no)? Reconnecting a source needs one.");
@@ -65,7 +69,9 @@ public final class QuestionFinder {
         List<Question> questions = network.getEquipment().stream()
                 .filter(item -> item.role() != EquipmentRole.REMOVED
                         && network.hasClass(className, item)
-                        && network.findRow(setting, item).isEmpty())
+                        // A switch is in an unconfirmed class only if no row has confirmed its kind.
+                        && (setting == Setting.KIND
+                                || network.findRow(setting, item).isEmpty()))
                 .map(item -> new Question(
                         setting,
                         item.id(),

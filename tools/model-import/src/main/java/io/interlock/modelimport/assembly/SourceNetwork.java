@@ -31,6 +31,7 @@ public final class SourceNetwork {
     public record Terminal(String equipmentId, int nodeIndex) {}
 
     private final Set<Terminal> disconnectedTerminals = new HashSet<>();
+    private final Set<String> inactiveIds = new HashSet<>();
     private final List<Station> stations = new ArrayList<>();
     private final Map<String, Location> locationsByNode = new HashMap<>();
     private final List<Equipment> equipment = new ArrayList<>();
@@ -74,6 +75,17 @@ public final class SourceNetwork {
     /** Records that a conductor was disconnected at {@code terminal} at the time of the export. */
     public void addDisconnectedTerminal(Terminal terminal) {
         disconnectedTerminals.add(terminal);
+        markInactive(terminal.equipmentId());
+    }
+
+    /** Records that the source or conductor {@code id} was disconnected or out of service at the time of the export. */
+    public void markInactive(String id) {
+        inactiveIds.add(id);
+    }
+
+    /** Returns whether {@code item} was closed, connected and in service at the time of the export. */
+    boolean isActive(Equipment item) {
+        return !item.open() && !inactiveIds.contains(item.id());
     }
 
     /** Treats all terminals as connected. */

@@ -1,9 +1,9 @@
 package io.interlock.modelimport.cgmes;
 
+import io.interlock.modelimport.assembly.BoundarySources;
 import io.interlock.modelimport.assembly.Equipment;
 import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.ModelAssembler;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +20,6 @@ final class BoundaryResolver {
     static void resolveBoundaries(CimDataset dataset, SourceNetwork network) {
         Map<String, List<Equipment>> equipmentByNode = network.groupEquipmentByNode();
         Set<String> replacedIds = new HashSet<>();
-        Set<String> dcNodes = new HashSet<>();
         for (Map.Entry<CimObject, Boolean> boundary : findBoundaryNodes(dataset).entrySet()) {
             CimObject node = boundary.getKey();
             List<Equipment> attached = equipmentByNode.getOrDefault(node.getId(), List.of());
@@ -28,38 +27,82 @@ final class BoundaryResolver {
                     .filter(item -> item.sourceType().equals(EQUIVALENT_CLASS))
                     .map(Equipment::id)
                     .toList();
-            // Each side has its own EQ document. Two conductors from one document may be parallel circuits of one side.
-            long sideCount = attached.stream()
-                    .filter(item -> item.nodes().size() > 1)
-                    .map(item -> dataset.getObject(item.id()).getDefiningDocument())
+            List<Equipment> conductors = attached.stream()
+                    .filter(BoundaryResolver::isConductor)
+                    .distinct()
+                    .toList();
+            // Conductors of one authority may be circuits of one side, also if several documents define them.
+            long authorityCount = conductors.stream()
+                    .map(item -> dataset.getAuthority(item.id()))
+                    .filter(authority -> !authority.isEmpty())
                     .distinct()
                     .count();
-            if (sideCount > 1) {
+            boolean isDc = boundary.getValue();
+            if (isDc && conductors.size() > 1) {
                 replacedIds.addAll(equivalentIds);
-                if (boundary.getValue()) {
-                    dcNodes.add(node.getId());
+                separateDcEnds(network, node.getId(), conductors);
+            } else if (authorityCount > 1) {
+                replacedIds.addAll(equivalentIds);
+                equivalentIds.forEach(id -> network.addWarning(ImportWarning.EQUIVALENT_REPLACED, id));
+            } else {
+                List<String> sourceIds = equivalentIds.isEmpty() && !conductors.isEmpty()
+                        ? List.of(BoundarySources.addSource(network, node.getId(), node.findValue(CimProperty.NAME)))
+                        : equivalentIds;
+                for (String id : sourceIds) {
+                    if (isDc) {
+                        network.addWarning(ImportWarning.DC_BOUNDARY_SOURCE, id);
+                    } else {
+                        BoundarySources.markAcSource(network, id, conductors.size() > 1);
+                    }
                 }
-            } else if (!equivalentIds.isEmpty()) {
-                equivalentIds.forEach(id -> network.addWarning(ImportWarning.BOUNDARY_SOURCE, id));
-            } else if (sideCount == 1) {
-                ModelAssembler.addBoundarySource(network, node.getId(), node.findValue(CimProperty.NAME));
             }
         }
         network.replaceEquipment(item -> replacedIds.contains(item.id())
                 ? item.withRole(EquipmentRole.REPLACED_BY_NEIGHBOR).withNodes(List.of())
-                : separateDcEnds(item, dcNodes));
+                : item);
+    }
+
+    private static boolean isConductor(Equipment item) {
+        return item.nodes().size() > 1
+                && item.role() != EquipmentRole.EARTHING_SWITCH
+                && item.role() != EquipmentRole.SHUNT;
     }
 
     /**
      * A simplified DC link is two AC conductors on one boundary node, which must not make their networks synchronous.
-     * Each gets its own end outside every station, where the assembler adds a source.
+     * Each of {@code conductors} gets its own end with a source. These replace the sources at {@code dcNode}.
      */
-    private static Equipment separateDcEnds(Equipment item, Set<String> dcNodes) {
-        return item.nodes().size() < 2
-                ? item
-                : item.withNodes(item.nodes().stream()
-                        .map(node -> dcNodes.contains(node) ? node + "#" + item.id() : node)
+    private static void separateDcEnds(SourceNetwork network, String dcNode, List<Equipment> conductors) {
+        Map<String, String> endsByConductor = new LinkedHashMap<>();
+        for (Equipment conductor : conductors) {
+            String end = dcNode + "#" + conductor.id();
+            endsByConductor.put(conductor.id(), end);
+            network.addWarning(
+                    ImportWarning.DC_BOUNDARY_SOURCE, BoundarySources.addSource(network, end, conductor.name()));
+        }
+        network.replaceEquipment(item -> {
+            if (!item.nodes().contains(dcNode)) {
+                return item;
+            }
+            String end = endsByConductor.get(item.id());
+            if (end != null) {
+                return item.withNodes(item.nodes().stream()
+                        .map(node -> node.equals(dcNode) ? end : node)
                         .toList());
+            }
+            return switch (item.role()) {
+                case SOURCE -> item.withRole(EquipmentRole.REPLACED_BY_NEIGHBOR).withNodes(List.of());
+                case LOAD, SHUNT, BUSBAR, PART_OF_LINE -> item.withNodes(List.copyOf(endsByConductor.values()));
+                case CONNECTION -> item;
+                default -> {
+                    network.addError(
+                            item.getLabel(),
+                            "its side of the DC boundary point '" + dcNode
+                                    + "' is unknown; export it on a node of that side");
+                    yield item;
+                }
+            };
+        });
     }
 
     /** CGMES 2.4 flags the node, and CGMES 3.0 has a BoundaryPoint that refers to it. A value is true for DC. */

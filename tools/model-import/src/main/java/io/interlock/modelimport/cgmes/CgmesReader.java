@@ -240,6 +240,10 @@ public final class CgmesReader {
         } else if (open && !role.isSwitch() && role != EquipmentRole.EARTH && role != EquipmentRole.PART_OF_LINE) {
             target.addWarning(ImportWarning.TERMINAL_KEPT_CONNECTED, object.getId());
         }
+        if ((role == EquipmentRole.SOURCE || role == EquipmentRole.LOAD)
+                && !object.getBoolean(CimProperty.EQUIPMENT_IN_SERVICE, true)) {
+            target.markInactive(object.getId());
+        }
         if (role == EquipmentRole.LOAD && isInfeed(object)) {
             target.addWarning(ImportWarning.INFEED_LOAD, object.getId());
         }

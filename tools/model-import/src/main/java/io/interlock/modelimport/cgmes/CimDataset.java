@@ -3,6 +3,7 @@ package io.interlock.modelimport.cgmes;
 import io.interlock.modelimport.input.Document;
 import io.interlock.modelimport.input.XmlCursor;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class CimDataset {
             "TopologicalNode");
 
     private final Map<String, CimObject> objectsById = new LinkedHashMap<>();
+    private final Map<Document, String> authoritiesByDocument = new HashMap<>();
 
     void readDocument(Document document) {
         try (XmlCursor cursor = XmlCursor.openDocument(document)) {
@@ -51,6 +53,8 @@ final class CimDataset {
                             localName + " '" + findId(cursor) + "' is nested in another object; export flat CIM/XML");
                 } else if (localName.equals("Model.profile")) {
                     isEquipmentProfile |= cursor.readText().contains("Equipment");
+                } else if (localName.equals("Model.modelingAuthoritySet")) {
+                    authoritiesByDocument.put(document, cursor.readText());
                 } else if (cursor.getDepth() == PROPERTY_DEPTH && object != null) {
                     readProperty(cursor, object);
                 }
@@ -60,6 +64,11 @@ final class CimDataset {
 
     Collection<CimObject> getObjects() {
         return objectsById.values();
+    }
+
+    /** Returns the modeling authority of the document that defines {@code id}, or an empty string if it names none. */
+    String getAuthority(String id) {
+        return authoritiesByDocument.getOrDefault(getObject(id).getDefiningDocument(), "");
     }
 
     CimObject getObject(String id) {

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -40,11 +41,16 @@ import org.jspecify.annotations.Nullable;
 /** Loads an IIDM document with PowSyBl and gives each of its identifiable objects a role. */
 public final class IidmReader {
     private static final String ORIGINAL_CLASS_PROPERTY = "CGMES.originalClass";
+    private static final String DC_PROPERTY = "isHvdc";
 
     private final SourceNetwork target;
+    private final TerminalSwitches terminalSwitches;
+    private final Set<String> dcExtensionIds;
 
-    private IidmReader(SourceNetwork target) {
+    private IidmReader(SourceNetwork target, TerminalSwitches terminalSwitches, Set<String> dcExtensionIds) {
         this.target = target;
+        this.terminalSwitches = terminalSwitches;
+        this.dcExtensionIds = dcExtensionIds;
     }
 
     public static boolean isRootElement(QName name) {
@@ -52,22 +58,38 @@ public final class IidmReader {
     }
 
     public static void readNetwork(Document document, SourceNetwork target) {
+        Set<String> dcExtensionIds = scanDocument(document);
         Network network = parseDocument(document);
         if (network.getSourceFormat().equals("CGMES")) {
             target.addWarning(ImportWarning.CONVERTED_FROM_CGMES, network.getId());
         }
-        IidmReader reader = new IidmReader(target);
+        IidmReader reader = new IidmReader(target, new TerminalSwitches(network), dcExtensionIds);
         network.getVoltageLevels().forEach(reader::addVoltageLevel);
         network.getIdentifiables().stream()
                 .sorted(Comparator.comparing(Identifiable::getId))
                 .forEach(reader::addObject);
     }
 
-    private static Network parseDocument(Document document) {
-        // PowSyBl configures its own parser, so a first pass applies the limits and rejects a DTD.
+    /**
+     * Applies the limits and rejects a DTD, because PowSyBl configures its own parser. Returns the ids of the objects
+     * that an extension marks as DC.
+     */
+    private static Set<String> scanDocument(Document document) {
+        Set<String> dcIds = new HashSet<>();
         try (XmlCursor cursor = XmlCursor.openDocument(document)) {
-            while (cursor.advanceToElement()) {}
+            String extendedId = null;
+            while (cursor.advanceToElement()) {
+                if (cursor.getName().getLocalPart().equals("extension")) {
+                    extendedId = cursor.findAttribute("", "id");
+                } else if (extendedId != null && Boolean.parseBoolean(cursor.findAttribute("", DC_PROPERTY))) {
+                    dcIds.add(extendedId);
+                }
+            }
         }
+        return dcIds;
+    }
+
+    private static Network parseDocument(Document document) {
         ImportOptions options = new ImportOptions().setIncludedExtensions(Set.of());
         try (InputStream input = new BufferedInputStream(Files.newInputStream(document.file()))) {
             return NetworkSerDe.read(input, options, null, new NetworkFactoryImpl(), ReportNode.NO_OP);
@@ -103,7 +125,9 @@ public final class IidmReader {
             case SUBSTATION -> target.addStation(new Station(object.getId(), findName(object)));
             case SWITCH -> addSwitch((Switch) object);
             case BUSBAR_SECTION -> addEquipment(object, EquipmentRole.BUSBAR);
-            case LINE, TIE_LINE -> addEquipment(object, EquipmentRole.LINE);
+            case LINE -> addEquipment(object, EquipmentRole.LINE);
+            case TIE_LINE ->
+                addEquipment(object, isDcLink((TieLine) object) ? EquipmentRole.DC_LINK : EquipmentRole.LINE);
             case TWO_WINDINGS_TRANSFORMER, THREE_WINDINGS_TRANSFORMER ->
                 addEquipment(object, EquipmentRole.TRANSFORMER);
             case GENERATOR, BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
@@ -120,21 +144,38 @@ public final class IidmReader {
         }
     }
 
-    /** PowSyBl converts the CIM class EnergySource to a load. A missing power is NaN, which is not negative. */
+    /**
+     * PowSyBl converts the CIM classes EnergySource and AsynchronousMachine to a load, also if the machine is a generator.
+     * A missing power is NaN, which is not negative.
+     */
     private void addLoad(Load load) {
-        EquipmentClass originalClass = EquipmentClass.findClass(load.getProperty(ORIGINAL_CLASS_PROPERTY, ""));
+        String className = load.getProperty(ORIGINAL_CLASS_PROPERTY, "");
+        EquipmentClass originalClass = EquipmentClass.findClass(className);
         boolean isSource = originalClass != null && originalClass.role() == EquipmentRole.SOURCE;
         addEquipment(load, isSource ? EquipmentRole.SOURCE : EquipmentRole.LOAD);
-        if (!isSource && (load.getP0() < 0 || load.getTerminal().getP() < 0)) {
+        if (!isSource
+                && (load.getP0() < 0 || load.getTerminal().getP() < 0 || className.equals("AsynchronousMachine"))) {
             target.addWarning(ImportWarning.INFEED_LOAD, load.getId());
         }
     }
 
     private void addBoundaryLine(BoundaryLine line) {
-        addEquipment(line, line.isPaired() ? EquipmentRole.PART_OF_LINE : EquipmentRole.SOURCE);
-        if (!line.isPaired()) {
-            target.addWarning(ImportWarning.BOUNDARY_SOURCE, line.getId());
+        boolean isDc =
+                hasDcFlag(line) || line.getTieLine().filter(this::isDcLink).isPresent();
+        if (line.isPaired() && !isDc) {
+            addEquipment(line, EquipmentRole.PART_OF_LINE);
+        } else {
+            addEquipment(line, EquipmentRole.SOURCE);
+            target.addWarning(isDc ? ImportWarning.DC_BOUNDARY_SOURCE : ImportWarning.BOUNDARY_SOURCE, line.getId());
         }
+    }
+
+    private boolean isDcLink(TieLine tie) {
+        return hasDcFlag(tie) || hasDcFlag(tie.getBoundaryLine1()) || hasDcFlag(tie.getBoundaryLine2());
+    }
+
+    private boolean hasDcFlag(Identifiable<?> object) {
+        return Boolean.parseBoolean(object.getProperty(DC_PROPERTY)) || dcExtensionIds.contains(object.getId());
     }
 
     private void addSwitch(Switch device) {
@@ -151,7 +192,10 @@ public final class IidmReader {
             role = originalClass.role();
             sourceType = className;
         }
-        if (device.isFictitious() && role != EquipmentRole.EARTHING_SWITCH) {
+        if (terminalSwitches.isConnection(device)) {
+            role = EquipmentRole.CONNECTION;
+            sourceType = "disconnected terminal";
+        } else if (device.isFictitious() && role != EquipmentRole.EARTHING_SWITCH) {
             sourceType = "FICTITIOUS_" + sourceType;
             target.addWarning(device.isOpen() ? ImportWarning.OPEN_LINK : ImportWarning.CLOSED_LINK, device.getId());
         }
@@ -159,13 +203,13 @@ public final class IidmReader {
         List<String> nodes = List.of(
                 getNodeId(level, level.getNodeBreakerView().getNode1(device.getId())),
                 getNodeId(level, level.getNodeBreakerView().getNode2(device.getId())));
-        target.addEquipment(
-                new Equipment(device.getId(), findName(device), sourceType, role, nodes, null, device.isOpen()));
+        boolean isOpen = device.isOpen() || terminalSwitches.hasDisconnectedTerminal(device);
+        target.addEquipment(new Equipment(device.getId(), findName(device), sourceType, role, nodes, null, isOpen));
     }
 
     private void addEquipment(Identifiable<?> object, EquipmentRole role) {
         List<? extends Terminal> terminals = switch (object) {
-            case TieLine tie -> List.of(tie.getTerminal1(), tie.getTerminal2());
+            case TieLine tie when role == EquipmentRole.LINE -> List.of(tie.getTerminal1(), tie.getTerminal2());
             case Connectable<?> connectable -> connectable.getTerminals();
             default -> List.of();
         };
@@ -174,8 +218,14 @@ public final class IidmReader {
                         terminal.getVoltageLevel(),
                         terminal.getNodeBreakerView().getNode()))
                 .toList();
-        target.addEquipment(
-                new Equipment(object.getId(), findName(object), object.getType().name(), role, nodes, null, false));
+        target.addEquipment(new Equipment(
+                object.getId(),
+                findName(object),
+                object.getType().name(),
+                role,
+                nodes,
+                null,
+                terminalSwitches.hasDisconnectedTerminal(object)));
     }
 
     /** IIDM nodes have only numbers, which can change between exports, so a busbar lends its id to its node. */

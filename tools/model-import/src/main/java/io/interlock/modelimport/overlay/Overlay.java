@@ -1,6 +1,5 @@
 package io.interlock.modelimport.overlay;
 
-import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.CsvTable;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -62,9 +61,8 @@ public final class Overlay {
             OverlayRow other = rowsByTarget.putIfAbsent(List.of(row.terminal(), row.newId()), row);
             if (other == null) {
                 distinctRows.add(row);
-            } else if (!other.value().equals(row.value())) {
-                throw new InvalidInputException(
-                        row.getLabel() + " contradicts line " + other.lineNumber() + " for '" + id + "'");
+            } else {
+                row.requireSameValue(other, id);
             }
         }
         return distinctRows;

@@ -1,5 +1,6 @@
 package io.interlock.modelimport.overlay;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.CsvTable;
@@ -54,10 +55,18 @@ public record OverlayRow(
                 .formatted(lineNumber, setting.getName(), id.isEmpty() ? "class " + className : "'" + id + "'");
     }
 
+    /** Throws if {@code other}, a row for the same subject of the element {@code elementId}, has another value. */
+    public void requireSameValue(OverlayRow other, String elementId) {
+        if (!other.value.equals(value)) {
+            throw new InvalidInputException(
+                    getLabel() + " contradicts line " + other.lineNumber + " for '" + elementId + "'");
+        }
+    }
+
     /** Sources that all said "no" would otherwise share a network, and count as synchronous. */
     private static String parseNetworkName(CsvTable.Row row) {
         String name = row.get("value");
-        if (CsvTable.normalizeName(name).matches("|no?|none|na|false|0|unknown|tbd|y|yes|true|x")) {
+        if (CsvTable.normalizeName(name).matches("|no?|none|null|nil|nan|na|false|0|unknown|tbd|y|yes|true|x")) {
             throw row.createError("value is \"" + name + "\", expected the name of a network; leave it empty for none");
         }
         return name;

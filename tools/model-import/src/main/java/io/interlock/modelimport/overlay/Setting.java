@@ -14,7 +14,7 @@ public enum Setting {
     EXTERNAL_NETWORK,
     /** Whether a load or shunt supplies customers. */
     CUSTOMER,
-    /** Whether a load can feed in, which makes it a source. */
+    /** Whether a load or an unconfirmed boundary can feed in, which makes it a source. */
     INFEED,
     PHASE_TO_EARTH,
     ADD_EARTHING_SWITCH,

@@ -1,0 +1,136 @@
+package io.interlock.modelimport;
+
+import static io.interlock.modelimport.CimDocumentBuilder.CGMES_3_0;
+import static io.interlock.modelimport.CimDocumentBuilder.formatReference;
+import static io.interlock.modelimport.CimDocumentBuilder.formatValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.interlock.core.model.ModelDefinition.Load;
+import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.modelimport.overlay.Question;
+import io.interlock.modelimport.overlay.Setting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sources for networks outside the export. Line L1 runs from a2 to x, a node outside every station. */
+class BoundarySourceTest extends ImportTestBase {
+    private final CimDocumentBuilder document = CimDocumentBuilder.createTwoStations(CGMES_3_0)
+            .addLineNode("x")
+            .addEquipment("ACLineSegment", "L1", "a2", "x");
+
+    @Test
+    void separatesDcBoundaryWithinOneDocument() {
+        addBoundaryPoint("x", true)
+                .addEquipment("ACLineSegment", "L2", "x", "b1")
+                .addEquipment("EquivalentInjection", "neighbor", "x")
+                .addEquipment("LinearShuntCompensator", "filter", "x");
+        var result = importXml(document.buildXml());
+        assertThat(getSection(result, "a2")).isNotEqualTo(getSection(result, "b1"));
+        assertThat(getSourceNodes(result)).containsExactlyInAnyOrder("a1", "x#L1", "x#L2");
+        assertThat(result.model().getDefinition().loads())
+                .extracting(Load::node)
+                .contains("x#L1", "x#L2");
+    }
+
+    @Test
+    void rejectsEarthOnUnknownSideOfDcBoundary() {
+        addBoundaryPoint("x", true)
+                .addEquipment("ACLineSegment", "L2", "x", "b1")
+                .addSwitch("GroundDisconnector", "Q8", true, "x");
+        assertXmlRefused(document.buildXml(), "'Q8'", "DC boundary point 'x'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesDcBoundaryFromExternalNetworkOfClass(boolean hasInjection) {
+        addBoundaryPoint("x", true).addLineNode("y").addEquipment("ACLineSegment", "L2", "y", "b1");
+        if (hasInjection) {
+            document.addEquipment("EquivalentInjection", "x#boundary", "x");
+        }
+        var result = importWithOverlay(document.buildXml(), "external_network,,boundary_source,north");
+        assertThat(result.model().getDefinition().sources())
+                .extracting(Source::node, Source::externalNetwork)
+                .contains(tuple("x", null), tuple("y", "north"));
+        result = importWithOverlay(document.buildXml(), "external_network,x#boundary,,south");
+        assertThat(result.model().getDefinition().sources())
+                .extracting(Source::node, Source::externalNetwork)
+                .contains(tuple("x", "south"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"utility, utility", "utility, ''", "'', ''"})
+    void keepsInjectionUnlessTwoAuthoritiesReachBoundary(String firstAuthority, String secondAuthority) {
+        addBoundaryPoint("x", false).addAuthority(firstAuthority).addEquipment("EquivalentInjection", "neighbor", "x");
+        var secondDocument = new CimDocumentBuilder(CGMES_3_0)
+                .addAuthority(secondAuthority)
+                .addEquipment("ACLineSegment", "L2", "x", "b1");
+        writeFile("a.xml", encodeText(document.buildXml()));
+        writeFile("b.xml", encodeText(secondDocument.buildXml()));
+        assertUnconfirmedSource(importPath(directory), "neighbor", "x");
+    }
+
+    @Test
+    void removesInjectionBetweenTwoHalvesOnlyByOverlay() {
+        addBoundaryPoint("x", false).addEquipment("EquivalentInjection", "neighbor", "x");
+        assertThat(getSourceNodes(importWithOverlay(document.buildXml(), "infeed,neighbor,,no")))
+                .containsExactly("a1", "x");
+        document.addEquipment("ACLineSegment", "L2", "x", "b1");
+        assertThat(getSourceNodes(importWithOverlay(document.buildXml(), "infeed,neighbor,,no")))
+                .containsExactly("a1");
+    }
+
+    @Test
+    void addsSourceWhereTwoCircuitsOfOneStationEnd() {
+        document.addEquipment("ACLineSegment", "L2", "a3", "x");
+        assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
+        assertThat(getSourceNodes(importWithOverlay(document.buildXml(), "infeed,,boundary_unconfirmed,no")))
+                .containsExactly("a1");
+    }
+
+    @Test
+    void addsSourceWhereTwoCircuitsFromTapEnd() {
+        document.addEquipment("ACLineSegment", "L2", "x", "b1")
+                .addLineNode("y")
+                .addEquipment("ACLineSegment", "L3", "x", "y")
+                .addEquipment("ACLineSegment", "L4", "y", "x");
+        assertUnconfirmedSource(importXml(document.buildXml()), "y#boundary", "y");
+    }
+
+    @Test
+    void addsSourceAtLineEndWithShunt() {
+        document.addEquipment("LinearShuntCompensator", "reactor", "x");
+        assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
+    }
+
+    @Test
+    void addsSourceAtLineEndWithSwitchedShunt() {
+        document.addLineNode("y")
+                .addSwitch("Breaker", "QR", true, "x", "y")
+                .addEquipment("LinearShuntCompensator", "reactor", "y");
+        assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
+    }
+
+    @Test
+    void addsNoSourceAtShuntBetweenTwoStations() {
+        document.addEquipment("ACLineSegment", "L2", "x", "b1").addEquipment("LinearShuntCompensator", "reactor", "x");
+        assertThat(getSourceNodes(importXml(document.buildXml()))).containsExactly("a1");
+    }
+
+    private static void assertUnconfirmedSource(ModelImporter.Result result, String id, String node) {
+        assertThat(getSourceNodes(result)).containsExactly("a1", node);
+        assertThat(result.questions())
+                .extracting(Question::setting, Question::id)
+                .contains(tuple(Setting.INFEED, id));
+    }
+
+    private CimDocumentBuilder addBoundaryPoint(String node, boolean isDc) {
+        return document.addObject(
+                "BoundaryPoint",
+                node + ".point",
+                formatReference("BoundaryPoint.ConnectivityNode", node),
+                formatValue("BoundaryPoint.isDirectCurrent", isDc));
+    }
+}
