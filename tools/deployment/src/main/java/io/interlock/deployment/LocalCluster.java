@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Replicas, gateways and simulated stations as child processes on loopback ports. No child is restarted. */
@@ -34,6 +35,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Iec104Options iec104;
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
     private final List<String> jvmOptions;
+    private final List<String> simulatedStations;
     private boolean isClosed;
 
     private LocalCluster(LocalClusterOptions options, PortAllocator ports, DirectoryLock lock) {
@@ -58,12 +60,13 @@ public final class LocalCluster implements AutoCloseable {
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
+        simulatedStations = model.stations().stream()
+                .map(ModelDefinition.Station::id)
+                .filter(id -> !iec104.getExternalStations().contains(id))
+                .toList();
         List<Integer> iec104Ports = StationPorts.reservePorts(
                 directory,
-                model.stations().stream()
-                        .map(ModelDefinition.Station::id)
-                        .filter(id -> !iec104.getExternalStations().contains(id))
-                        .toList(),
+                simulatedStations,
                 Math.clamp(options.iec104StationCount, 0, model.stations().size()),
                 ports);
         var fieldSettings = new SimulatedField.Settings(
@@ -121,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
         ReplicaReadiness.waitUntilReady(
                 getClusterFile(),
                 replicaId,
-                iec104.getExternalStations(),
+                Set.copyOf(simulatedStations)::contains,
                 () -> processes.forEach(LocalCluster::checkAlive));
     }
 

@@ -1,5 +1,6 @@
 package io.interlock.deployment;
 
+import io.interlock.client.ApiException;
 import io.interlock.client.ClientSettings;
 import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
@@ -8,10 +9,13 @@ import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.StationLink;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Polls the status of a replica of a simulated cluster. */
 final class ReplicaReadiness {
@@ -20,30 +24,43 @@ final class ReplicaReadiness {
 
     private ReplicaReadiness() {}
 
-    /** Waits until {@code replicaId} is warm and sees all but {@code externalStations} fresh. {@code failureCheck} throws to end the wait. */
+    /** Waits until {@code replicaId} is warm and sees the simulated stations fresh. {@code failureCheck} throws to end the wait. */
     static void waitUntilReady(
-            ClusterFile clusterFile, String replicaId, Set<String> externalStations, Runnable failureCheck) {
+            ClusterFile clusterFile, String replicaId, Predicate<String> isSimulated, Runnable failureCheck) {
         List<String> urls = clusterFile.replicas().stream()
                 .filter(replica -> replica.id().equals(replicaId))
                 .map(ClusterFile.Replica::url)
                 .toList();
         try (InterlockClient client = InterlockClient.connect(
                 ClientSettings.of(clusterFile).withUrls(urls).withTimeoutMs(1_000))) {
-            Session session = client.openSession(clusterFile.getToken("supervisor1"));
-            waitUntilResolved(
-                    replicaId,
-                    () -> session.getStatus()
-                            .thenCombine(
-                                    session.listLinks(),
-                                    (status, links) -> describeProblem(
-                                            status,
-                                            links.stream()
-                                                    .filter(link -> !externalStations.contains(link.station()))
-                                                    .toList()))
-                            .exceptionally(Throwable::toString)
-                            .join(),
-                    failureCheck);
+            // Administrators may have disabled any of the initial users.
+            Deque<Session> sessions = clusterFile.users().values().stream()
+                    .map(user -> client.openSession(user.token()))
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            waitUntilResolved(replicaId, () -> findProblem(sessions, isSimulated), failureCheck);
         }
+    }
+
+    /** Only a replica with a quorum rejects a token, so nothing more can be learned once it has rejected all. */
+    private static String findProblem(Deque<Session> sessions, Predicate<String> isSimulated) {
+        Session session = sessions.peekLast();
+        return session == null
+                ? ""
+                : session.getStatus()
+                        .thenCombine(
+                                session.listLinks(),
+                                (status, links) -> describeProblem(
+                                        status,
+                                        links.stream()
+                                                .filter(link -> isSimulated.test(link.station()))
+                                                .toList()))
+                        .exceptionally(error -> {
+                            if (error.getCause() instanceof ApiException cause && cause.getStatus() == 401) {
+                                sessions.removeLast();
+                            }
+                            return error.toString();
+                        })
+                        .join();
     }
 
     /** Polls {@code problemLookup} until it returns an empty text. */

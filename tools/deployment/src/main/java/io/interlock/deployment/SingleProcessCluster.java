@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * A cluster in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. Its simulated field runs in a
@@ -74,7 +73,7 @@ public final class SingleProcessCluster implements AutoCloseable {
     }
 
     private void waitUntilReady(String replicaId) {
-        ReplicaReadiness.waitUntilReady(clusterFile, replicaId, Set.of(), () -> {});
+        ReplicaReadiness.waitUntilReady(clusterFile, replicaId, station -> true, () -> {});
     }
 
     /** Half of the stations use IEC 104. */

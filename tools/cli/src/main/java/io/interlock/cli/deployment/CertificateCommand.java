@@ -35,13 +35,28 @@ public final class CertificateCommand implements Subcommand {
     @Option(names = "--output", required = true, paramLabel = "DIRECTORY", description = "Receives the PEM files.")
     Path outputDirectory;
 
-    @Option(names = "--host", split = ",", paramLabel = "HOST", description = "Names or addresses for HTTPS.")
+    @Option(
+            names = "--host",
+            split = ",",
+            paramLabel = "HOST",
+            description = "Names or addresses for HTTPS. Default: those of the certificate that is renewed.")
     List<String> hosts = new ArrayList<>();
 
     @Override
     public Integer call() {
         Identity identity = new Identity(role, id);
-        CertificateIssuer.open(authorityDirectory).writeTlsFiles(outputDirectory, List.of(identity), hosts);
+        Path initialDirectory = authorityDirectory
+                .toAbsolutePath()
+                .normalize()
+                .resolveSibling(id)
+                .resolve("tls");
+        CertificateIssuer.open(authorityDirectory)
+                .writeTlsFiles(
+                        outputDirectory,
+                        List.of(identity),
+                        hosts.isEmpty()
+                                ? CertificateIssuer.findHosts(identity, List.of(outputDirectory, initialDirectory))
+                                : hosts);
         System.out.println("Wrote " + TlsFiles.locate(outputDirectory, identity).certificate() + " and its key.");
         return 0;
     }
