@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -52,6 +53,10 @@ public final class Main {
 
     /** A service starts without picocli, whose classes no start-up cache can hold. That shortens an outage by 0.3 s. */
     private static int executeCommand(String[] arguments) {
+        if (Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            System.err.println("error: an argument is not valid text in the locale's encoding; set LC_ALL to match it");
+            return CommandLine.ExitCode.USAGE;
+        }
         if (arguments.length != 3
                 || !List.of("replica", "gateway").contains(arguments[0])
                 || !arguments[1].equals("--config")) {

@@ -1,6 +1,5 @@
 package io.interlock.client;
 
-import static io.interlock.client.Caller.createRequestId;
 import static io.interlock.client.Caller.encodeQuery;
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
@@ -36,12 +35,15 @@ public final class Administration {
 
     public CompletableFuture<AdminChange> proposeChange(AdminAction action, String justification) {
         return caller.postJson(
-                "/v1/changes", new Request.ProposeChange(createRequestId(), action, justification), AdminChange.class);
+                "/v1/changes",
+                new Request.ProposeChange(caller.createRequestId(), action, justification),
+                AdminChange.class);
     }
 
     /** Uploads the content of a model file. The model becomes active when a second administrator approves. */
     public CompletableFuture<AdminChange> proposeModel(byte[] modelJson, String justification) {
-        String uri = "/v1/model" + encodeQuery(Map.of("requestId", createRequestId(), "justification", justification));
+        String uri = "/v1/model"
+                + encodeQuery(Map.of("requestId", caller.createRequestId(), "justification", justification));
         return caller.sendBytes(
                 HttpMethod.POST, uri, ApiHeaders.JSON, modelJson, RetryPolicy.AFTER_FAILURE, AdminChange.class);
     }
@@ -56,7 +58,7 @@ public final class Administration {
 
     /** {@code tokenShareHash} is required to approve an {@link AdminAction.IssueToken}, and ignored otherwise. */
     public CompletableFuture<AdminChange> approveChange(String changeId, @Nullable String tokenShareHash) {
-        Request request = new Request.ApproveChange(createRequestId(), changeId, tokenShareHash);
+        Request request = new Request.ApproveChange(caller.createRequestId(), changeId, tokenShareHash);
         return caller.postJson("/v1/changes/" + encodeSegment(changeId) + "/approve", request, AdminChange.class);
     }
 
@@ -83,7 +85,7 @@ public final class Administration {
     public CompletableFuture<Token> issueOwnToken(String label, String secret) {
         return caller.postJson(
                 "/v1/tokens",
-                new Request.IssueOwnToken(createRequestId(), label, Tokens.hashToken(secret)),
+                new Request.IssueOwnToken(caller.createRequestId(), label, Tokens.hashToken(secret)),
                 Token.class);
     }
 

@@ -6,9 +6,6 @@ import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.protocol.codec.ExtensibleCodes;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
-import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
@@ -19,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Encodes the requests and decodes the responses of one user. */
@@ -26,9 +24,20 @@ final class Caller {
     private final InterlockClient client;
     private final String token;
 
+    private final Supplier<String> requestIds;
+
     Caller(InterlockClient client, String token) {
+        this(client, token, () -> UUID.randomUUID().toString());
+    }
+
+    private Caller(InterlockClient client, String token, Supplier<String> requestIds) {
         this.client = client;
         this.token = token;
+        this.requestIds = requestIds;
+    }
+
+    Caller withRequestIds(Supplier<String> newRequestIds) {
+        return new Caller(client, token, newRequestIds);
     }
 
     static String encodeQuery(Map<String, String> parameters) {
@@ -37,8 +46,8 @@ final class Caller {
                 .collect(Collectors.joining("&", "?", ""));
     }
 
-    static String createRequestId() {
-        return UUID.randomUUID().toString();
+    String createRequestId() {
+        return requestIds.get();
     }
 
     /** Posts a fast, idempotent request. */
@@ -76,28 +85,13 @@ final class Caller {
 
     /** Copies a response to {@code output} as it arrives. A later retry would repeat output, so there is none. */
     CompletableFuture<Void> downloadTo(String uri, OutputStream output) {
-        ApiCall call =
-                new ApiCall(HttpMethod.GET, uri, token, ApiHeaders.JSON, Buffer.buffer(), RetryPolicy.BEFORE_BODY);
-        return client.executeCall(call, response -> copyBody(response, output));
+        return downloadTo(uri, output, BodyCopier.DOWNLOAD_IDLE_TIMEOUT_MS);
     }
 
-    private static Future<Void> copyBody(HttpClientResponse response, OutputStream output) {
-        Promise<Void> done = Promise.promise();
-        response.exceptionHandler(done::tryFail).endHandler(done::tryComplete).handler(chunk -> {
-            response.pause();
-            Vertx.currentContext()
-                    .executeBlocking(() -> {
-                        output.write(chunk.getBytes());
-                        output.flush();
-                        return chunk;
-                    })
-                    .onSuccess(written -> response.resume())
-                    .onFailure(error -> {
-                        done.tryFail(error);
-                        response.request().reset();
-                    });
-        });
-        return done.future();
+    CompletableFuture<Void> downloadTo(String uri, OutputStream output, long idleTimeoutMs) {
+        ApiCall call =
+                new ApiCall(HttpMethod.GET, uri, token, ApiHeaders.JSON, Buffer.buffer(), RetryPolicy.BEFORE_BODY);
+        return client.executeCall(call, response -> new BodyCopier(response, output, idleTimeoutMs).copyBody());
     }
 
     private static <T> T decodeReply(Buffer reply, Class<T> type) {

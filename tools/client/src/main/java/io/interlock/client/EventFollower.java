@@ -19,6 +19,9 @@ final class EventFollower {
     private static final Executor RECONNECT_EXECUTOR = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
     private static final int MAX_CONSECUTIVE_FAILURES = 25;
 
+    /** A replica sends five heartbeats a second, unless it has lost its quorum. */
+    private static final long IDLE_TIMEOUT_MS = 3_000;
+
     private final Caller caller;
     private final Map<String, String> query;
     private final Predicate<ServerEvent> listener;
@@ -46,7 +49,10 @@ final class EventFollower {
         if (after != null) {
             parameters.put("after", after);
         }
-        caller.downloadTo("/v1/events" + Caller.encodeQuery(parameters), new EventParser(this::deliverEvents))
+        caller.downloadTo(
+                        "/v1/events" + Caller.encodeQuery(parameters),
+                        new EventParser(this::deliverEvents),
+                        IDLE_TIMEOUT_MS)
                 .whenComplete((ignored, error) -> {
                     if (done.isDone()) {
                         return;

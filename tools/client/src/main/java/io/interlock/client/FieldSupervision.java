@@ -1,6 +1,5 @@
 package io.interlock.client;
 
-import static io.interlock.client.Caller.createRequestId;
 import static io.interlock.client.Caller.encodeQuery;
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
@@ -49,14 +48,14 @@ public final class FieldSupervision {
     public CompletableFuture<List<Alarm>> acknowledgeAlarms(
             @Nullable AlarmCode code, @Nullable String station, @Nullable Long networkVersion) {
         Request request = new Request.AcknowledgeAlarms(
-                createRequestId(), code, station, networkVersion, /* includeSystem= */ true);
+                caller.createRequestId(), code, station, networkVersion, /* includeSystem= */ true);
         return caller.postJson("/v1/alarm-acknowledgements", request, AlarmList.class)
                 .thenApply(AlarmList::alarms);
     }
 
     /** Signs the clearing of an alarm. The second user's call clears it. */
     public CompletableFuture<Alarm> clearAlarm(String alarmId, String justification) {
-        Request request = new Request.ClearAlarm(createRequestId(), alarmId, justification, null);
+        Request request = new Request.ClearAlarm(caller.createRequestId(), alarmId, justification, null);
         return caller.postJson("/v1/alarms/" + encodeSegment(alarmId) + "/clear", request, Alarm.class);
     }
 
@@ -91,13 +90,13 @@ public final class FieldSupervision {
 
     /** Attests the addresses of a point. The second user's call verifies it. */
     public CompletableFuture<PointVerification> verifyPoint(String pointId, String justification) {
-        Request request = new Request.VerifyPoint(createRequestId(), pointId, justification);
+        Request request = new Request.VerifyPoint(caller.createRequestId(), pointId, justification);
         return caller.postJson("/v1/points/" + encodeSegment(pointId) + "/verify", request, PointVerification.class);
     }
 
     /** As {@link #verifyPoint}, for every listed point of {@code station}. */
     public CompletableFuture<StationCommissioning> verifyStation(String station, String justification) {
-        Request request = new Request.VerifyStation(createRequestId(), station, justification);
+        Request request = new Request.VerifyStation(caller.createRequestId(), station, justification);
         return caller.postJson(
                 "/v1/stations/" + encodeSegment(station) + "/verify", request, StationCommissioning.class);
     }

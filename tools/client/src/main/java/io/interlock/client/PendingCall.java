@@ -163,7 +163,10 @@ final class PendingCall<T> {
         if (result.isDone()) {
             return;
         }
-        if (inFlightCount > 0 && call.retryPolicy() != RetryPolicy.HEDGED) {
+        boolean isStreaming = call.retryPolicy() == RetryPolicy.BEFORE_BODY && hasStartedBody;
+        if (inFlightCount > 0
+                && call.retryPolicy() != RetryPolicy.HEDGED
+                && (isStreaming || getElapsedMs() - settings.timeoutMs() < call.getAllowanceMs())) {
             scheduleTimer();
         } else if (getElapsedMs() >= settings.timeoutMs()) {
             failCall();

@@ -1,6 +1,5 @@
 package io.interlock.client;
 
-import static io.interlock.client.Caller.createRequestId;
 import static io.interlock.client.Caller.encodeQuery;
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operating API for one user. Commands and dispatches take the caller's {@code requestId}, so that the caller can
- * settle an unknown outcome; the other methods generate one.
+ * settle an unknown outcome; the other methods take one from {@link #withRequestIds}, or generate one.
  */
 public final class Session {
     private static final long MIN_POLL_DELAY_MS = 2;
@@ -54,6 +53,11 @@ public final class Session {
 
     Session(Caller caller) {
         this.caller = caller;
+    }
+
+    /** Returns a session that takes each generated key from {@code requestIds}, so that a call can be repeated. */
+    public Session withRequestIds(Supplier<String> requestIds) {
+        return new Session(caller.withRequestIds(requestIds));
     }
 
     public FieldSupervision getSupervision() {
@@ -78,7 +82,7 @@ public final class Session {
 
     /** Requests a permit, without override or synchronization, under a new {@code requestId}. */
     public CompletableFuture<Decision> requestPermit(String device, Action action) {
-        return submitCommand(new Request.Command(createRequestId(), device, action, false, null, false));
+        return submitCommand(new Request.Command(caller.createRequestId(), device, action, false, null, false));
     }
 
     /** Omits the ids that the model lacks. */
@@ -96,7 +100,7 @@ public final class Session {
     }
 
     public CompletableFuture<Decision> dispatchPermit(String permitId) {
-        return dispatchPermit(new Request.Dispatch(createRequestId(), permitId));
+        return dispatchPermit(new Request.Dispatch(caller.createRequestId(), permitId));
     }
 
     public CompletableFuture<Permit> cancelPermit(String permitId) {
@@ -105,7 +109,7 @@ public final class Session {
 
     /** Attests that the drive of an IN_DOUBT permit's device is disabled. The second user's call releases it. */
     public CompletableFuture<Permit> releasePermit(String permitId, String justification) {
-        Request request = new Request.ReleasePermit(createRequestId(), permitId, justification, true);
+        Request request = new Request.ReleasePermit(caller.createRequestId(), permitId, justification, true);
         return caller.postJson(getPermitUri(permitId) + "/release", request, Permit.class);
     }
 
@@ -148,18 +152,18 @@ public final class Session {
     }
 
     public CompletableFuture<RuleOverride> requestOverride(String decisionId, String justification) {
-        Request request = new Request.RequestOverride(createRequestId(), decisionId, justification);
+        Request request = new Request.RequestOverride(caller.createRequestId(), decisionId, justification);
         return caller.postJson("/v1/overrides", request, RuleOverride.class);
     }
 
     /** Withdraws this user's override, or rejects another user's. */
     public CompletableFuture<RuleOverride> cancelOverride(String overrideId, @Nullable String reason) {
-        Request request = new Request.CancelOverride(createRequestId(), overrideId, reason);
+        Request request = new Request.CancelOverride(caller.createRequestId(), overrideId, reason);
         return caller.sendJson(
                 HttpMethod.DELETE,
                 "/v1/overrides/" + encodeSegment(overrideId),
                 request,
-                RetryPolicy.AFTER_FAILURE,
+                RetryPolicy.HEDGED,
                 RuleOverride.class);
     }
 
@@ -276,7 +280,8 @@ public final class Session {
 
     /** Commits an empty log entry, which measures the lower bound of a decision's latency. */
     public CompletableFuture<Acknowledgement> commitNoOperation() {
-        return caller.postJson("/v1/no-operation", new Request.NoOperation(createRequestId()), Acknowledgement.class);
+        return caller.postJson(
+                "/v1/no-operation", new Request.NoOperation(caller.createRequestId()), Acknowledgement.class);
     }
 
     private static String getPermitUri(String permitId) {

@@ -36,7 +36,7 @@ public final class SwitchingOrders {
                 .toList();
         return caller.postJson(
                 "/v1/orders",
-                new OrderRequest.CreateOrder(Caller.createRequestId(), title, orderSteps, requiresApproval, waitsFor),
+                new OrderRequest.CreateOrder(caller.createRequestId(), title, orderSteps, requiresApproval, waitsFor),
                 SwitchingOrder.class);
     }
 
@@ -47,7 +47,7 @@ public final class SwitchingOrders {
     public CompletableFuture<SwitchingOrder> startOrder(String orderId, boolean acceptsPartialAuthority) {
         return caller.postJson(
                 formatPath(orderId) + "/start",
-                new OrderRequest.StartOrder(Caller.createRequestId(), orderId, acceptsPartialAuthority),
+                new OrderRequest.StartOrder(caller.createRequestId(), orderId, acceptsPartialAuthority),
                 SwitchingOrder.class);
     }
 
@@ -55,7 +55,7 @@ public final class SwitchingOrders {
             String orderId, String operator, boolean acceptsPartialAuthority) {
         return caller.postJson(
                 formatPath(orderId) + "/handover",
-                new OrderRequest.HandOverOrder(Caller.createRequestId(), orderId, operator, acceptsPartialAuthority),
+                new OrderRequest.HandOverOrder(caller.createRequestId(), orderId, operator, acceptsPartialAuthority),
                 SwitchingOrder.class);
     }
 
@@ -68,15 +68,15 @@ public final class SwitchingOrders {
         return caller.sendJson(
                 HttpMethod.DELETE,
                 formatPath(orderId),
-                new OrderRequest.CancelOrder(Caller.createRequestId(), orderId, reason),
-                RetryPolicy.AFTER_FAILURE,
+                new OrderRequest.CancelOrder(caller.createRequestId(), orderId, reason),
+                RetryPolicy.HEDGED,
                 SwitchingOrder.class);
     }
 
     public CompletableFuture<SwitchingOrder> resumeOrder(String orderId, String justification) {
         return caller.postJson(
                 formatPath(orderId) + "/resume",
-                new OrderRequest.ResumeOrder(Caller.createRequestId(), orderId, justification),
+                new OrderRequest.ResumeOrder(caller.createRequestId(), orderId, justification),
                 SwitchingOrder.class);
     }
 

@@ -21,6 +21,7 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -196,6 +197,65 @@ class ClientFailoverTest {
                 .followEvents(Map.of(), event -> values.add(event.data().asInt()) && values.size() < 3)
                 .join();
         assertThat(values).containsExactly(1, 2, 5);
+    }
+
+    @Test
+    void resumesASilentEventStream() {
+        Consumer<HttpServerRequest> streaming = request -> request.response()
+                .setChunked(true)
+                .write(request.getParam("after") == null ? "id: 5\n\n" : "event: tag\ndata: 1\n\nid: 6\n\n");
+
+        assertThat(connect(60_000, List.of(streaming)).followEvents(Map.of(), event -> false))
+                .succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void resumesEventsOnlyAfterASlowListenerHasReturned() {
+        CompletableFuture<HttpServerRequest> first = new CompletableFuture<>();
+        CompletableFuture<String> resumedAfter = new CompletableFuture<>();
+        Consumer<HttpServerRequest> streaming = request -> {
+            if (first.complete(request)) {
+                request.response()
+                        .setChunked(true)
+                        .write("event: tag\ndata: 1\n\nid: 1\n\nevent: tag\ndata: 2\n\nid: 2\n\n");
+            } else {
+                resumedAfter.complete(request.getParam("after"));
+                request.response().end("event: tag\ndata: 3\n\nid: 3\n\n");
+            }
+        };
+
+        connect(60_000, List.of(streaming))
+                .followEvents(Map.of(), event -> {
+                    if (event.data().asInt() == 1) {
+                        closeConnection(first.join());
+                        resumedAfter
+                                .copy()
+                                .completeOnTimeout("", 1, TimeUnit.SECONDS)
+                                .join();
+                    }
+                    return event.data().asInt() < 3;
+                })
+                .join();
+
+        assertThat(resumedAfter).isCompletedWithValue("2");
+    }
+
+    @Test
+    void appliesTheTimeoutToCancellations() {
+        Session session = connect(300, List.of(request -> {}));
+
+        assertThat(session.getOrders().cancelOrder("o-1", "test"))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withMessageContaining("HTTP 503");
+    }
+
+    @Test
+    void readsTheModeOfANewerRule() {
+        Session session = connect(
+                60_000, List.of(request -> request.response().end("{\"modes\": {\"OVERHEATING\": \"LOCKED\"}}")));
+
+        assertThat(session.getAdministration().getRuleModes().join().modes()).containsOnlyKeys(ReasonCode.UNRECOGNIZED);
     }
 
     private static void sendReply(HttpServerRequest request) {

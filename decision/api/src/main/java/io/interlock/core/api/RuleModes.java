@@ -2,10 +2,13 @@ package io.interlock.core.api;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The mode of each rule, and the content of a rules file. The most specific setting wins: device, station, grid,
@@ -34,6 +37,9 @@ public record RuleModes(
 
     /** Throws {@link InvalidInputException} if a setting names a station or switch that {@code model} lacks. */
     public void validateScopes(GridModel model) {
+        Stream.of(List.of(modes), stations.values(), devices.values())
+                .flatMap(Collection::stream)
+                .forEach(scope -> scope.keySet().forEach(RuleModes::requireRule));
         stations.keySet().forEach(model.getStations()::requireIndex);
         for (String device : devices.keySet()) {
             if (!model.isSwitch(model.getPoints().requireIndex(device))) {
@@ -65,12 +71,18 @@ public record RuleModes(
         return Collections.unmodifiableMap(copy);
     }
 
+    private static void requireRule(ReasonCode code) {
+        if (!code.isRule()) {
+            throw new InvalidInputException(code + " has no configurable mode; expected one of " + ReasonCode.RULES);
+        }
+    }
+
     private static Map<ReasonCode, RuleMode> copyModes(Map<ReasonCode, RuleMode> modes) {
         Map<ReasonCode, RuleMode> copy = new EnumMap<>(ReasonCode.class);
         modes.forEach((code, mode) -> {
-            if (!code.isRule()) {
-                throw new InvalidInputException(
-                        code + " has no configurable mode; expected one of " + ReasonCode.RULES);
+            // A client reads a newer replica's rule as UNRECOGNIZED.
+            if (code != ReasonCode.UNRECOGNIZED) {
+                requireRule(code);
             }
             copy.put(code, mode);
         });

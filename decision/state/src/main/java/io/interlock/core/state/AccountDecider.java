@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.NameKeys;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
@@ -65,8 +66,10 @@ final class AccountDecider {
 
     void validateCreation(User user) {
         validateUser(user, context.state().getModel());
+        String key = NameKeys.normalizeName(user.name());
         for (User existing : users.getUsers()) {
-            if (existing.name().equalsIgnoreCase(user.name())) {
+            if (existing.name().equalsIgnoreCase(user.name())
+                    || NameKeys.normalizeName(existing.name()).equals(key)) {
                 throw RejectedException.createConflict("User '" + existing.name() + "' already exists");
             }
         }

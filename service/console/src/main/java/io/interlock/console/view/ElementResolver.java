@@ -2,6 +2,7 @@ package io.interlock.console.view;
 
 import static java.util.stream.Collectors.joining;
 
+import io.interlock.core.NameKeys;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleStep;
@@ -67,11 +68,11 @@ public final class ElementResolver {
     public static Map<String, SearchHit> findElements(
             GridModel model, Set<Kind> kinds, Collection<String> texts, @Nullable String station) {
         Map<String, List<SearchHit>> candidatesByKey = new HashMap<>();
-        texts.forEach(text -> candidatesByKey.put(normalizeName(text), new ArrayList<>()));
+        texts.forEach(text -> candidatesByKey.put(NameKeys.normalizeName(text), new ArrayList<>()));
         ModelSearch.listElements(model, kinds).forEach(hit -> {
             for (String name :
                     station == null || station.equals(hit.station()) ? listNames(model, hit) : List.of(hit.id())) {
-                List<SearchHit> candidates = candidatesByKey.get(normalizeName(name));
+                List<SearchHit> candidates = candidatesByKey.get(NameKeys.normalizeName(name));
                 if (candidates != null) {
                     candidates.add(hit);
                 }
@@ -80,29 +81,16 @@ public final class ElementResolver {
         Map<String, SearchHit> elements = new HashMap<>();
         for (String text : texts) {
             elements.computeIfAbsent(
-                    text, key -> selectMatch(text, candidatesByKey.getOrDefault(normalizeName(text), List.of())));
+                    text,
+                    key -> selectMatch(text, candidatesByKey.getOrDefault(NameKeys.normalizeName(text), List.of())));
         }
         return elements;
-    }
-
-    /** Returns {@code name} in lower case, with single spaces between its words, as a browser displays them. */
-    public static String normalizeName(String name) {
-        StringBuilder key = new StringBuilder(name.length());
-        for (int index = 0; index < name.length(); index++) {
-            char character = name.charAt(index);
-            if (!Character.isWhitespace(character) && !Character.isSpaceChar(character)) {
-                key.append(Character.toLowerCase(character));
-            } else if (!key.isEmpty() && key.charAt(key.length() - 1) != ' ') {
-                key.append(' ');
-            }
-        }
-        return key.toString().stripTrailing();
     }
 
     private static @Nullable SearchHit selectMatch(String text, List<SearchHit> candidates) {
         List<SearchHit> matches = Stream.<Predicate<SearchHit>>of(
                         hit -> hit.id().equals(text),
-                        hit -> normalizeName(hit.id()).equals(normalizeName(text)),
+                        hit -> NameKeys.normalizeName(hit.id()).equals(NameKeys.normalizeName(text)),
                         hit -> true)
                 .map(filter -> candidates.stream().filter(filter).distinct().toList())
                 .filter(hits -> !hits.isEmpty())

@@ -21,12 +21,14 @@ import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.Programs;
 import io.interlock.systemtests.harness.TestCluster;
 import io.interlock.transport.PortAllocator;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -279,6 +281,50 @@ class ClientCommandsTest {
         assertThat(retryCommand(release + " --user operator2", "before its delivery deadline"))
                 .contains("RELEASED");
         assertThat(runCommand(0, "permits")).doesNotContain(permit);
+    }
+
+    @Test
+    void repeatsAnyLoggedCommandUnderItsKey() {
+        String command = "tags add do_not_operate --device S7.33.F1.Q0 --note repeated --request-id repeated-tag";
+        String tag = queryJson(0, "/id", command);
+
+        assertThat(queryJson(0, "/id", command)).isEqualTo(tag);
+        runCommand(0, "tags remove " + tag + " --request-id repeated-removal");
+        runCommand(0, "tags remove " + tag + " --request-id repeated-removal");
+    }
+
+    @Test
+    void failsIfItCannotWriteItsOutput() {
+        ProcessBuilder command = Cli.createProcessBuilder("rules", "--cluster", cluster.getDirectory())
+                .redirectOutput(new File("/dev/full"));
+
+        assertThat(Cli.runProcess(command).exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsTextInThePosixLocaleAndRejectsInvalidBytes() {
+        assertThat(checkInPosixLocale("M\\303\\274ller")).contains("Müller");
+        assertThat(checkInPosixLocale("M\\374ller")).contains("not valid text");
+    }
+
+    private static String checkInPosixLocale(String escapedName) {
+        ProcessBuilder launcher = new ProcessBuilder(
+                "bash",
+                "-c",
+                "../../tools/cli/src/main/distribution/bin/interlock check open \"$(printf \"$0\")\" --cluster \"$1\"",
+                escapedName,
+                cluster.getDirectory().toString());
+        launcher.environment()
+                .putAll(Map.of(
+                        "LC_ALL",
+                        "C",
+                        "JAVA_HOME",
+                        System.getProperty("java.home"),
+                        "INTERLOCK_CLASSPATH",
+                        Stream.of(System.getProperty("java.class.path").split(":", -1))
+                                .filter(entry -> new File(entry).exists())
+                                .collect(Collectors.joining(":"))));
+        return Cli.runProcess(launcher).output();
     }
 
     @Test

@@ -76,7 +76,7 @@ public final class ChangesCommand extends ClientCommand {
     @Command(name = "approve", description = "Approve and apply another administrator's proposal.")
     int approveChange(@Parameters(paramLabel = "CHANGE") String changeId) {
         return runWithSession(session -> {
-            String share = SecretReply.generateSecret();
+            String share = generateSecret();
             AdminChange change = session.getAdministration()
                     .approveChange(changeId, Tokens.hashToken(share))
                     .join();

@@ -7,6 +7,7 @@ import io.interlock.client.Session;
 import io.interlock.core.ControlCharacters;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Tokens;
 import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;
@@ -15,13 +16,16 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -56,21 +60,57 @@ abstract class ClientCommand implements Subcommand {
     @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print JSON instead of text.")
     private boolean json;
 
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            scope = ScopeType.INHERIT,
+            description = "The idempotency key of a logged request. Default: a new one.")
+    private String requestId = UUID.randomUUID().toString();
+
+    private int requestCount;
+    private @Nullable String recoveryHint;
+    private @Nullable String secret;
+
     @Override
     public Integer call() {
         throw new ParameterException(spec.commandLine(), "Missing required subcommand");
     }
 
+    /** Returns the key of the command's next logged request. A repetition with the same option yields the same keys. */
+    final String createRequestId() {
+        recoveryHint = "To learn the outcome without a second effect, repeat with --request-id " + requestId;
+        return ++requestCount == 1 ? requestId : requestId + "-" + requestCount;
+    }
+
+    /** Replaces what the user is told to do if the outcome is unknown. */
+    final void setRecoveryHint(String hint) {
+        recoveryHint = hint;
+    }
+
+    /** Returns a new token or share, which is also printed if the outcome is unknown. */
+    final String generateSecret() {
+        secret = Tokens.generateSecret(new SecureRandom());
+        return secret;
+    }
+
     /** Returns the exit code of {@code action}, or that of the API error that ended it. */
     final int runWithSession(ToIntFunction<Session> action) {
         try (InterlockClient client = InterlockClient.connect(connection.getSettings())) {
-            return action.applyAsInt(client.openSession(connection.getToken()));
+            return action.applyAsInt(client.openSession(connection.getToken()).withRequestIds(this::createRequestId));
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof ApiException error)) {
                 throw e.getCause() instanceof RuntimeException cause ? cause : e;
             }
             printDiagnostic("error: " + error.getMessage());
-            if (error.isRetryable()) {
+            if (error.isRetryable() || error.getStatus() >= 500) {
+                if (recoveryHint != null) {
+                    printDiagnostic(recoveryHint);
+                }
+                if (secret != null) {
+                    printDiagnostic(
+                            "A repetition gets status 409 if an earlier attempt took effect. Any token or share that this attempt registered is  "
+                                    + secret);
+                }
                 return EXIT_UNAVAILABLE;
             }
             return error.getStatus() == 401 || error.getStatus() == 403 ? EXIT_NOT_AUTHORIZED : ExitCode.USAGE;
@@ -102,7 +142,10 @@ abstract class ClientCommand implements Subcommand {
         } else {
             formatter.apply(value).map(ControlCharacters::replaceWithSpaces).forEach(output::println);
         }
-        output.flush();
+        // Both layers swallow errors.
+        if (output.checkError() || System.out.checkError()) {
+            throw new InvalidInputException("cannot write the result to standard output");
+        }
         return isPositive ? ExitCode.OK : EXIT_NEGATIVE_RESULT;
     }
 

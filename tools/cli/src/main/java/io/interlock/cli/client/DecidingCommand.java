@@ -9,21 +9,18 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reason;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import picocli.CommandLine.Option;
 
 /** The base of the commands that yield a logged decision. */
 abstract class DecidingCommand extends ClientCommand {
-    @Option(names = "--request-id", paramLabel = "ID", description = "The idempotency key. Default: a new one.")
-    String requestId = UUID.randomUUID().toString();
 
     @Option(names = "--wait", description = "After a dispatch, wait for the result from the field.")
     private boolean waitForField;
 
     final int printDecision(Function<Session, CompletableFuture<Decision>> request) {
-        int exitCode = runWithSession(session -> {
+        return runWithSession(session -> {
             Decision decision = request.apply(session).join();
             Permit currentPermit = decision.replayed() && decision.permit() != null
                     ? session.getPermit(decision.permit().id()).join()
@@ -52,9 +49,5 @@ abstract class DecidingCommand extends ClientCommand {
                     result -> TextFormats.PERMITS.formatRows(List.of(result)),
                     permit.state() == PermitState.COMPLETED);
         });
-        if (exitCode == EXIT_UNAVAILABLE) {
-            printDiagnostic("To learn the outcome without a second effect, repeat with --request-id " + requestId);
-        }
-        return exitCode;
     }
 }

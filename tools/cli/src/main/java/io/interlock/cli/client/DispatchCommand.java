@@ -15,6 +15,6 @@ public final class DispatchCommand extends DecidingCommand {
 
     @Override
     public Integer call() {
-        return printDecision(session -> session.dispatchPermit(new Request.Dispatch(requestId, permitId)));
+        return printDecision(session -> session.dispatchPermit(new Request.Dispatch(createRequestId(), permitId)));
     }
 }

@@ -3,14 +3,10 @@ package io.interlock.cli.client;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Tokens;
-import java.security.SecureRandom;
 import java.util.stream.Stream;
 
 /** A reply with a token, or a share of one, that was generated locally and is shown only once. */
 record SecretReply(Resource reply, String secret) {
-    static String generateSecret() {
-        return Tokens.generateSecret(new SecureRandom());
-    }
 
     Stream<String> formatLines() {
         if (!(reply instanceof AdminChange change)) {

@@ -26,16 +26,15 @@ abstract class SteppingCommand extends ClientCommand {
         return report.executable() && (report.safe() || justification != null);
     }
 
-    private static Decision submitStep(
+    private Decision submitStep(
             Session session, ScheduleStep step, @Nullable String overrideId, @Nullable String orderId) {
+        // A repeated run starts at another step, so it cannot reuse the keys of this one.
+        String requestId = UUID.randomUUID().toString();
+        setRecoveryHint(
+                "The last step, %s %s, has the requestId %s. Look for it in 'interlock decisions --json' before you continue."
+                        .formatted(step.action().formatCommand(step.synchronize()), step.device(), requestId));
         return session.submitCommand(new Request.Command(
-                        UUID.randomUUID().toString(),
-                        step.device(),
-                        step.action(),
-                        step.synchronize(),
-                        overrideId,
-                        true,
-                        orderId))
+                        requestId, step.device(), step.action(), step.synchronize(), overrideId, true, orderId))
                 .join();
     }
 

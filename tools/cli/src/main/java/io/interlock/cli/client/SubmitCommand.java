@@ -20,6 +20,6 @@ public final class SubmitCommand extends DecidingCommand {
     @Override
     public Integer call() {
         return printDecision(session -> session.submitCommand(new Request.Command(
-                requestId, command.device, command.action, command.synchronize, command.overrideId, dispatch)));
+                createRequestId(), command.device, command.action, command.synchronize, command.overrideId, dispatch)));
     }
 }

@@ -8,7 +8,6 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,7 +60,7 @@ public final class TagsCommand extends ClientCommand {
                     boolean alreadyApplied) {
         return printRow(
                 session -> session.addTag(new Request.AddTag(
-                        UUID.randomUUID().toString(), kind, device, node, line, note, alreadyApplied, transformer)),
+                        createRequestId(), kind, device, node, line, note, alreadyApplied, transformer)),
                 TAGS);
     }
 

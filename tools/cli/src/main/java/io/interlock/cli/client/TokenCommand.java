@@ -26,7 +26,7 @@ public final class TokenCommand extends ClientCommand {
 
     @Command(name = "create", description = "Create another token of your own.")
     int createToken(@Parameters(paramLabel = "LABEL") String label) {
-        String secret = SecretReply.generateSecret();
+        String secret = generateSecret();
         return printReply(
                 session -> session.getAdministration()
                         .issueOwnToken(label, secret)
@@ -41,7 +41,7 @@ public final class TokenCommand extends ClientCommand {
             @Parameters(paramLabel = "USER") String user,
             @Parameters(paramLabel = "LABEL") String label,
             @Mixin Justification justification) {
-        String share = SecretReply.generateSecret();
+        String share = generateSecret();
         AdminAction action = new AdminAction.IssueToken(user, label, Tokens.hashToken(share));
         return printReply(
                 session -> session.getAdministration()

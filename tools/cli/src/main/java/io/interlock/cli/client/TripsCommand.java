@@ -12,7 +12,6 @@ import io.interlock.core.api.User;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -106,7 +105,7 @@ public final class TripsCommand extends ClientCommand {
                     devices.subList(start, Math.min(devices.size(), start + Request.ReleaseSwitches.MAX_DEVICE_COUNT));
             releases.add(session.getSupervision()
                     .releaseSwitches(new Request.ReleaseSwitches(
-                            UUID.randomUUID().toString(), batch, withdraw, networkVersion, justification))
+                            createRequestId(), batch, withdraw, networkVersion, justification))
                     .join());
         }
         List<String> skipped =

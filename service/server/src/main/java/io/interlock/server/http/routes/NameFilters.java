@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.interlock.archive.Archive;
 import io.interlock.console.view.ElementResolver;
+import io.interlock.core.NameKeys;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.User;
 import io.interlock.core.model.IdIndex;
@@ -112,13 +113,16 @@ record NameFilters(
         }
 
         private static @Nullable String findUserName(InterlockState state, String text) {
-            String key = ElementResolver.normalizeName(text);
+            String key = NameKeys.normalizeName(text);
             return state.findUser(text) != null
                     ? text
                     : state.getUsers().stream()
                             .map(User::name)
-                            .filter(name -> ElementResolver.normalizeName(name).equals(key))
-                            .findFirst()
+                            .filter(name -> NameKeys.normalizeName(name).equals(key))
+                            .reduce((first, second) -> {
+                                throw RejectedException.createInvalid("User '%s' is ambiguous: it matches '%s' and '%s'"
+                                        .formatted(text, first, second));
+                            })
                             .orElse(null);
         }
     }

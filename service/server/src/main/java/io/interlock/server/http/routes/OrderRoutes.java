@@ -53,6 +53,7 @@ final class OrderRoutes {
                                                 .map(SwitchingOrder::withoutSteps)
                                                 .toList())),
                 Route.define(POST, "/v1/orders", "Store a switching order")
+                        .addQueryParameter("requestId", RouteContext.REQUEST_ID_DESCRIPTION)
                         .acceptBody(OrderRequest.CreateOrder.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON)
                         .replyWith(
                                 SwitchingOrder.class,

@@ -21,9 +21,11 @@ import java.util.function.Function;
 
 /** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
 record RouteContext(ReplicaService service, Executor workers, Downloads downloads, UploadParser uploads) {
+    static final String REQUEST_ID_DESCRIPTION = "The idempotency key, as an alternative to the field in the body.";
+
     /** Completes {@code route} as one that binds a {@code requestType} and returns its committed reply. */
     Route defineLoggedRequest(Route.Builder route, Class<? extends Request> requestType, Class<?> replyType) {
-        return route.addQueryParameter("requestId", "The idempotency key, as an alternative to the field in the body.")
+        return route.addQueryParameter("requestId", REQUEST_ID_DESCRIPTION)
                 .acceptJson(requestType)
                 .replyWith(replyType, exchange -> submitRequest(exchange, bindRequest(exchange, requestType)));
     }

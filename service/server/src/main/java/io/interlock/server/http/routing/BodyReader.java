@@ -2,9 +2,11 @@ package io.interlock.server.http.routing;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Buffers request bodies, within a limit for each request and a limit for those of all unanswered requests together. */
 final class BodyReader {
@@ -18,12 +20,14 @@ final class BodyReader {
 
     private static final long MIN_BYTES_PER_MS = 1_000;
 
+    private static final Pattern EMPTY_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
+
     private final SharedQuota quota = new SharedQuota(MAX_TOTAL_BYTES);
 
     /** Passes the body to {@code handler}, and charges it until that has a result. Must run on the event loop of {@code request}. */
     <T> CompletableFuture<T> readBody(
             HttpServerRequest request, Route route, String client, Function<Buffer, CompletableFuture<T>> handler) {
-        if (route.requestBody() == null) {
+        if (route.method().equals(HttpMethod.GET)) {
             request.resume();
             return handler.apply(Buffer.buffer());
         }
@@ -51,7 +55,17 @@ final class BodyReader {
         });
         request.exceptionHandler(error -> result.completeExceptionally(
                 new ProblemException(400, "The body is incomplete: " + error.getMessage())));
-        request.endHandler(ignored -> result.complete(body));
+        request.endHandler(ignored -> {
+            if (route.requestBody() == null
+                    && !EMPTY_BODY.matcher(body.toString()).matches()) {
+                result.completeExceptionally(new ProblemException(
+                        400,
+                        "This request takes no body; its query parameters are "
+                                + route.queryParameters().keySet()));
+            } else {
+                result.complete(body);
+            }
+        });
         request.resume();
         return result.whenComplete((value, error) -> vertx.cancelTimer(timerId))
                 .thenCompose(handler)

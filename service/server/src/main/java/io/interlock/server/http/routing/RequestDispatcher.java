@@ -136,7 +136,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                                 identifyClient(request, user),
                                 body ->
                                         // A client can delay its body beyond the validity of its token.
-                                        (route.requestBody() == null ? authorized : authorizer.get())
+                                        (route.method().equals(HttpMethod.GET) ? authorized : authorizer.get())
                                                 .thenComposeAsync(
                                                         ignored -> runHandler(
                                                                 route,
