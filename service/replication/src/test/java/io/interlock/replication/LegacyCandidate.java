@@ -41,6 +41,7 @@ final class LegacyCandidate implements PeerListener {
                         cluster.getDisk(id),
                         cluster.world.createRandom()),
                 () -> new HardState(new MemberId(id, MemberId.INITIAL_DISK_ID), 1, 1, null),
+                () -> LogPosition.ORIGIN,
                 1,
                 this);
         network.start();

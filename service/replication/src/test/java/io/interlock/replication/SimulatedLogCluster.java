@@ -64,7 +64,9 @@ final class SimulatedLogCluster {
     }
 
     SimulatedLogMember startReplica(String id, String address) {
-        var settings = new ReplicationSettings(id, address, seedAddresses, leaderTimeoutMs, snapshotIntervalEntries);
+        Map<String, String> seeds = new TreeMap<>(seedAddresses);
+        seeds.put(id, address);
+        var settings = new ReplicationSettings(id, address, seeds, leaderTimeoutMs, snapshotIntervalEntries);
         SimulatedLogMember replica = new SimulatedLogMember(this, settings, getDisk(id));
         replicas.put(id, replica);
         replica.process.schedulePeriodically(5 * MILLISECOND_NS, () -> {

@@ -19,6 +19,9 @@ import java.util.concurrent.Executor;
 final class SimulatedLogMember implements LogListener {
     final String id;
     final SimulatedProcess process;
+    /** The tasks of the application loop while it hangs, or null. */
+    List<Runnable> blockedTasks;
+
     final ReplicatedLog log;
     final List<byte[]> messages = new ArrayList<>();
     private final SimulatedLogCluster cluster;
@@ -31,6 +34,7 @@ final class SimulatedLogMember implements LogListener {
 
     int installCount;
     boolean isLeaderChecked = true;
+    boolean isBackgroundHung;
     String fatalError;
     RuntimeException applyFailure;
 
@@ -47,8 +51,22 @@ final class SimulatedLogMember implements LogListener {
         log = ReplicatedLogs.create(
                 settings,
                 new ReplicationEnvironment(
-                        process, process, diskExecutor, diskExecutor, network, disk, cluster.world.createRandom()));
+                        process,
+                        this::executeInApplication,
+                        diskExecutor,
+                        task -> diskExecutor.execute(isBackgroundHung ? () -> {} : task),
+                        network,
+                        disk,
+                        cluster.world.createRandom()));
         log.start(this);
+    }
+
+    private void executeInApplication(Runnable task) {
+        if (blockedTasks == null) {
+            process.execute(task);
+        } else {
+            blockedTasks.add(task);
+        }
     }
 
     boolean isReady() {

@@ -47,12 +47,11 @@ public final class ClockSynchronizer {
 
     /**
      * Runs {@code callback} once this replica has a bound of {@code term}, its own or that of a peer, or after a
-     * timeout. A change of leader cancels it. A process that never had a bound leads only after an outage, and does
-     * not wait.
+     * timeout. A change of leader cancels it.
      */
     public void fetchBound(long term, List<String> peerIds, Runnable callback) {
         long nowNs = loop.getMonotonicTimeNs();
-        if (bounds.getUpperBoundMs(term, nowNs).isPresent() || bounds.getLatestTerm() == 0) {
+        if (bounds.getUpperBoundMs(term, nowNs).isPresent() || peerIds.isEmpty()) {
             callback.run();
         } else {
             pendingFetch = new PendingFetch(term, callback, loop.schedule(BOUND_TIMEOUT_NS, this::finishFetch));

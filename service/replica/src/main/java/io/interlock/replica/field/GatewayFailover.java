@@ -9,6 +9,7 @@ import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class GatewayFailover {
     private final GatewayEndpoint gateways;
     private final PeerChannel peers;
     private final Map<String, ContactPeriod> contactByReplica = new HashMap<>();
+    private CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
 
     /** The first and the last of consecutive reports of one follower. */
     private record ContactPeriod(long startNs, long endNs) {}
@@ -53,10 +55,11 @@ public final class GatewayFailover {
         ContactPeriod previous = contactByReplica.get(senderId);
         long startNs = previous == null || nowNs - previous.endNs() > MAX_REPORT_GAP_NS ? nowNs : previous.startNs();
         contactByReplica.put(senderId, new ContactPeriod(startNs, nowNs));
-        if (gateways.isIsolated() && nowNs - startNs >= MIN_CONTACT_DURATION_NS) {
+        // A follower that reports during a transfer keeps its period, and so is next if that transfer fails.
+        if (transfer.isDone() && gateways.isIsolated() && nowNs - startNs >= MIN_CONTACT_DURATION_NS) {
             contactByReplica.remove(senderId);
             LOGGER.warn("No gateway reaches this replica; transferring leadership to {}", senderId);
-            var unused = log.transferLeadershipTo(senderId);
+            transfer = log.transferLeadershipTo(senderId);
         }
     }
 }

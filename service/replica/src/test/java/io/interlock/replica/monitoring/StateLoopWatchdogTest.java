@@ -11,6 +11,24 @@ import org.junit.jupiter.api.Test;
 
 class StateLoopWatchdogTest {
     @Test
+    void reportsAStuckLeaderThatHasTransferredItsLeadership() {
+        SimulatedWorld world = new SimulatedWorld(1);
+        SimulatedProcess stateLoop = world.startProcess("state");
+        AtomicBoolean hasStalled = new AtomicBoolean();
+        StateLoopWatchdog.start(
+                world.startProcess("consensus"),
+                stateLoop,
+                () -> world.getTimeNs() < 1_900_000_000,
+                () -> hasStalled.set(true));
+        world.runFor(1_100_000_000);
+
+        stateLoop.pause();
+        world.runFor(SECONDS.toNanos(StateLoopWatchdog.MAX_STALL_SECONDS + 2));
+
+        assertThat(hasStalled).isTrue();
+    }
+
+    @Test
     void reportsAStuckStateLoopButNotAPausedProcess() {
         SimulatedWorld world = new SimulatedWorld(1);
         List<SimulatedProcess> loops = List.of(world.startProcess("consensus"), world.startProcess("state"));

@@ -6,6 +6,7 @@ import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.CommittedEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class ApplicationDriver {
     private final Deque<Runnable> pendingSteps = new ArrayDeque<>();
     private final NavigableMap<Long, List<CompletableFuture<Void>>> readBarriers = new TreeMap<>();
     private final AtomicLong backlogBytes = new AtomicLong();
+    private final AtomicLong stalledTicks = new AtomicLong();
     private ChunkedPayload partialEntry = new ChunkedPayload();
     private int appliedTerm;
     /** The term that this replica leads and has not announced yet, or 0. */
@@ -89,6 +91,17 @@ final class ApplicationDriver {
 
     boolean isInstalling() {
         return isInstalling;
+    }
+
+    /** Counts a tick, and submits a task that resets the count, unless one is pending. */
+    void probeLoop() {
+        if (stalledTicks.getAndIncrement() == 0) {
+            loop.execute(() -> stalledTicks.set(0));
+        }
+    }
+
+    boolean isStalled() {
+        return stalledTicks.get() >= Ticks.APPLICATION_TIMEOUT;
     }
 
     /** Returns the size of the committed entries that the application has not processed. */

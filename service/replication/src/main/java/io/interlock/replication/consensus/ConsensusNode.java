@@ -108,7 +108,8 @@ final class ConsensusNode implements PeerListener {
                 durableLog,
                 settings.snapshotIntervalEntries(),
                 new Operation.ConfirmBoot(settings.replicaId(), bootNonce));
-        network = new PeerNetwork(settings, environment, durableLog::getHardState, bootNonce, this);
+        network = new PeerNetwork(
+                settings, environment, durableLog::getHardState, raft.getLog()::getLastPosition, bootNonce, this);
         quorums = new Quorums(raft, network);
         elections = new Elections(
                 raft,
@@ -309,8 +310,9 @@ final class ConsensusNode implements PeerListener {
         backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);
         elections.onTick();
         readIndexes.onTick();
+        application.probeLoop();
         if (leadership != null) {
-            leadership.onTick(snapshots, application.isInstalling());
+            leadership.onTick(snapshots, application);
         }
         status = statusReporter.createStatus(leadership);
         updateQuorumContact();
@@ -336,7 +338,7 @@ final class ConsensusNode implements PeerListener {
                 raft.isLeader(),
                 leadership == null ? raft.getLeader() != null : leadership.hearsQuorum(),
                 quorums.isSelfSuspect(),
-                status.isReady(),
+                status.isReady() && !application.isStalled(),
                 raft.getCommitIndex(),
                 new LogSummary(
                         raft.getLog().getTermAt(raft.getCommitIndex()),

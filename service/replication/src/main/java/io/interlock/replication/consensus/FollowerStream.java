@@ -1,6 +1,7 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.Operation;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
 import io.interlock.replication.peer.Peer;
@@ -18,7 +19,7 @@ import java.util.List;
  * one request in flight and does not limit its size.
  */
 final class FollowerStream {
-    private static final int MAX_REQUEST_BYTES = 256 << 10;
+    private static final int MAX_REQUEST_BYTES = Operation.Data.MAX_FRAGMENT_BYTES;
     private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
     private static final int MAX_IN_FLIGHT_REQUESTS = 256;
     private static final int MAX_REPEATED_ENTRIES = 512;

@@ -42,6 +42,7 @@ final class Leadership {
     private @Nullable Transfer transfer;
     private boolean isElectionRequested;
     private boolean hearsQuorum = true;
+    private boolean hasAppended;
     private long backlogBytes;
     private long tickCount;
     private int ticksWithoutQuorum;
@@ -85,6 +86,7 @@ final class Leadership {
     }
 
     void appendFragments(List<Operation.Data> fragments) {
+        hasAppended = true;
         fragments.forEach(fragment -> backlogBytes += fragment.bytes().length);
         long backlogEntries = raft.getLog().getLastIndex() - raft.getCommitIndex() + heldOperations.size();
         if (backlogBytes > MAX_BACKLOG_BYTES || backlogEntries >= RaftCore.MAX_UNCOMMITTED_ENTRIES) {
@@ -119,18 +121,18 @@ final class Leadership {
                     ReplicationException.Kind.UNAVAILABLE,
                     successorId == null
                             ? "no other voter is ready to lead"
-                            : "replica " + successorId + " is not a ready voter");
+                            : "replica " + successorId + " is not a ready voter, or its disk lags");
         }
         transfer = new Transfer(target, tickCount + Ticks.TRANSFER_TIMEOUT, result);
         isElectionRequested = false;
     }
 
-    void onTick(SnapshotTransfers snapshots, boolean isInstallingSnapshot) {
+    void onTick(SnapshotTransfers snapshots, ApplicationDriver application) {
         tickCount++;
         shipper.onTick(snapshots);
         if (transfer == null) {
             membershipChanges.onTick();
-            handOverIfUnfit(isInstallingSnapshot);
+            handOverIfUnfit(application);
         } else if (tickCount >= transfer.deadlineTick()) {
             transfer.result()
                     .completeExceptionally(new ReplicationException(
@@ -172,11 +174,11 @@ final class Leadership {
     }
 
     /** The disk is compared with those of the followers, so leadership stays in place when all disks are slow. */
-    private void handOverIfUnfit(boolean isInstallingSnapshot) {
+    private void handOverIfUnfit(ApplicationDriver application) {
         boolean isDiskBehind = shipper.getAcceptedIndex(raft.getSelf()) < previousTickCommitIndex;
         previousTickCommitIndex = raft.getCommitIndex();
         slowDiskTicks = Math.clamp(slowDiskTicks + (isDiskBehind ? 1 : -1), 0, SLOW_DISK_TICKS);
-        String reason = findHandOverReason(isInstallingSnapshot);
+        String reason = findHandOverReason(application);
         if (reason != null && findSuccessor(null) != null) {
             LOGGER.warn("{} transfers leadership: {}", raft.getSelf(), reason);
             slowDiskTicks = 0;
@@ -184,9 +186,13 @@ final class Leadership {
         }
     }
 
-    private @Nullable String findHandOverReason(boolean isInstallingSnapshot) {
-        if (isInstallingSnapshot) {
+    private @Nullable String findHandOverReason(ApplicationDriver application) {
+        if (application.isInstalling()) {
             return "it cannot serve until it has installed a snapshot";
+        }
+        // Before its first append, the application may block to replay the log, as that of a successor would.
+        if (hasAppended && application.isStalled()) {
+            return "its state thread is stuck";
         }
         if (slowDiskTicks == SLOW_DISK_TICKS) {
             return "its disk is slow";
@@ -202,7 +208,8 @@ final class Leadership {
         return quorums.listConnectedVoters().stream()
                 .filter(peer -> requiredId == null
                         || requiredId.equals(peer.getMemberId().replicaId()))
-                .filter(peer -> peer.isResponsive() && peer.getState().isReady())
+                .filter(peer ->
+                        shipper.isWorking(peer.getMemberId()) && peer.getState().isReady())
                 .max(Comparator.comparingLong(peer -> shipper.getAcceptedIndex(peer.getMemberId())))
                 .orElse(null);
     }

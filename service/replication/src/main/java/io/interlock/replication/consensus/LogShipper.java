@@ -6,9 +6,11 @@ import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
+import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ final class LogShipper {
     private final PeerNetwork network;
     private final Quorums quorums;
     private final Map<MemberId, FollowerStream> streams = new LinkedHashMap<>();
+    private final Map<MemberId, CommitLag> commitLags = new HashMap<>();
     private long queuedIndex;
     private long durableIndex;
 
@@ -40,7 +43,24 @@ final class LogShipper {
         return stream != null && stream.getPeer().isOpen() ? stream.getAcceptedIndex() : 0;
     }
 
+    /** Returns whether {@code voter} is not suspect, responds and makes durable progress. Heartbeats never wait for a disk. */
+    boolean isWorking(MemberId voter) {
+        Peer peer = network.findMember(voter);
+        CommitLag lag = commitLags.get(voter);
+        return (voter.equals(raft.getSelf())
+                        || (peer != null
+                                && peer.isResponsive()
+                                && !peer.getState().isSuspect()))
+                && (lag == null || lag.getLagTicks() < Ticks.TRANSFER_TIMEOUT);
+    }
+
     void onTick(SnapshotTransfers snapshots) {
+        commitLags.keySet().retainAll(raft.getMembership().voters());
+        for (MemberId voter : raft.getMembership().voters()) {
+            commitLags
+                    .computeIfAbsent(voter, key -> new CommitLag())
+                    .onTick(getAcceptedIndex(voter), raft.getCommitIndex());
+        }
         updateStreams();
         streams.values().forEach(stream -> stream.onTick(snapshots));
         raft.getLog()

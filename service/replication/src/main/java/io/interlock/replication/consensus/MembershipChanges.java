@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +32,9 @@ final class MembershipChanges {
     private final Map<MemberId, Long> appendedBootNonces = new HashMap<>();
     private CompletableFuture<Void> pendingRequest = CompletableFuture.completedFuture(null);
     private long pendingRequestIndex;
+    private Set<String> registeredIds = Set.of();
+    /** The commit index at which this leader first saw {@code registeredIds}. */
+    private long registrationIndex;
 
     MembershipChanges(RaftCore raft, PeerNetwork network, LogShipper shipper) {
         this.raft = raft;
@@ -100,8 +102,14 @@ final class MembershipChanges {
     /** Keeps a replaced voter until its replacement has caught up, so that the cluster is smaller only briefly. */
     private Membership planNextMembership(Membership membership) {
         Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
+        if (!replicaIds.equals(registeredIds)) {
+            registeredIds = replicaIds;
+            registrationIndex = raft.getCommitIndex();
+        }
         for (MemberId voter : membership.voters()) {
-            if (!voter.equals(raft.getSelf()) && !replicaIds.contains(voter.replicaId())) {
+            if (!voter.equals(raft.getSelf())
+                    && !replicaIds.contains(voter.replicaId())
+                    && hasMajoritySynced(membership.withoutMember(voter).voters())) {
                 return membership.withoutMember(voter);
             }
         }
@@ -119,11 +127,32 @@ final class MembershipChanges {
             }
         }
         for (Peer peer : network.listPeers()) {
-            if (replicaIds.contains(peer.getMemberId().replicaId()) && !membership.contains(peer.getMemberId())) {
+            if (replicaIds.contains(peer.getMemberId().replicaId())
+                    && !membership.contains(peer.getMemberId())
+                    && peer.hasState()
+                    && !isReplacedHost(peer)) {
                 return membership.withLearner(peer.getMemberId());
             }
         }
         return membership;
+    }
+
+    /** A former voter at another address than the registered one must not replace its successor while that restarts. */
+    private boolean isReplacedHost(Peer peer) {
+        String replicaId = peer.getMemberId().replicaId();
+        return peer.getState().hasBeenVoter()
+                && raft.getMembership().findVoter(replicaId).isPresent()
+                && !peer.getAddress().isEmpty()
+                && !peer.getAddress()
+                        .equals(raft.getLog().getCluster().addresses().get(replicaId));
+    }
+
+    /** A disk can fail just before a removal is accepted. The removed replica then votes until the others can commit. */
+    private boolean hasMajoritySynced(List<MemberId> voters) {
+        return voters.stream()
+                        .filter(voter -> shipper.getAcceptedIndex(voter) >= registrationIndex)
+                        .count()
+                >= Quorums.computeMajoritySize(voters.size());
     }
 
     void checkMember(String replicaId) {
@@ -141,18 +170,15 @@ final class MembershipChanges {
         List<MemberId> remainingVoters = raft.getMembership().voters().stream()
                 .filter(voter -> !voter.replicaId().equals(replicaId))
                 .toList();
-        long workingCount = 1
-                + remainingVoters.stream()
-                        .filter(voter -> isTrusted(network.findMember(voter)))
-                        .count();
+        long workingCount = remainingVoters.stream().filter(shipper::isWorking).count();
         if (workingCount < Quorums.computeMajoritySize(remainingVoters.size())) {
             throw createInvalidRequest("without replica " + replicaId + ", only " + workingCount + " of "
                     + remainingVoters.size() + " voters would be working, which is no majority");
         }
     }
 
-    private static boolean isTrusted(@Nullable Peer peer) {
-        return peer != null && peer.isResponsive() && !peer.getState().isSuspect();
+    private static boolean isTrusted(Peer peer) {
+        return peer.isResponsive() && !peer.getState().isSuspect();
     }
 
     private static ReplicationException createInvalidRequest(String message) {

@@ -8,7 +8,8 @@ import java.util.List;
 public sealed interface Operation permits Operation.Data, Operation.ConfirmBoot, Operation.SetAddress, Membership {
     /** A fragment of an application entry. Most entries have only one. */
     record Data(byte[] bytes, boolean isLastFragment) implements Operation {
-        private static final int MAX_FRAGMENT_BYTES = 512 << 10;
+        /** Followers count only a complete request as contact with the leader. This takes 7 ms at 20 Mbit/s. */
+        public static final int MAX_FRAGMENT_BYTES = 16 << 10;
 
         public static List<Data> splitPayload(byte[] payload) {
             if (payload.length <= MAX_FRAGMENT_BYTES) {

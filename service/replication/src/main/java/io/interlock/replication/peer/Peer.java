@@ -31,6 +31,7 @@ public final class Peer {
     private record Payload(PayloadKind kind, byte[] bytes) {}
 
     private final MemberId memberId;
+    private final String address;
     private final long bootNonce;
     private final boolean acceptsCopies;
     private final EventLoop loop;
@@ -51,6 +52,7 @@ public final class Peer {
 
     Peer(String replicaId, PeerFrame.Hello hello, EventLoop loop) {
         this.memberId = new MemberId(replicaId, hello.diskId());
+        this.address = hello.address();
         this.bootNonce = hello.bootNonce();
         this.acceptsCopies = hello.acceptsCopies();
         this.loop = loop;
@@ -58,6 +60,11 @@ public final class Peer {
 
     public MemberId getMemberId() {
         return memberId;
+    }
+
+    /** Returns the address in the peer's own configuration, or an empty string if it is unknown. */
+    public String getAddress() {
+        return address;
     }
 
     public long getBootNonce() {
@@ -117,6 +124,14 @@ public final class Peer {
         connections.add(connection);
         sendConnections.putIfAbsent(channel, connection);
         scheduleChunk();
+    }
+
+    /** Of two disks of one replica, leaders have sent later entries only to the successor. */
+    boolean isSupersededBy(PeerFrame.Hello hello) {
+        return hello.diskId() != memberId.diskId()
+                && state.log() != null
+                && state.hasBeenVoter()
+                && hello.lastPosition().isAfter(state.log().lastPosition());
     }
 
     boolean hasChannel(PeerFrame.Channel channel) {

@@ -3,6 +3,7 @@ package io.interlock.replication.peer;
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Decoder;
 import io.interlock.replication.model.Encoder;
+import io.interlock.replication.model.LogPosition;
 
 /** A frame on a connection between replicas. */
 sealed interface PeerFrame {
@@ -18,8 +19,19 @@ sealed interface PeerFrame {
         BULK
     }
 
-    /** Identifies the sending process. It is the first frame in each direction, and is repeated as a keepalive. */
-    record Hello(Channel channel, long incarnation, long diskId, long bootNonce, boolean acceptsCopies)
+    /**
+     * Identifies the sending process. It is the first frame in each direction, and is repeated as a keepalive.
+     *
+     * @param address the sender's address in its own configuration, or empty if unknown
+     */
+    record Hello(
+            Channel channel,
+            long incarnation,
+            long diskId,
+            long bootNonce,
+            boolean acceptsCopies,
+            LogPosition lastPosition,
+            String address)
             implements PeerFrame {}
 
     /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
@@ -41,7 +53,9 @@ sealed interface PeerFrame {
                         .writeLong(hello.incarnation())
                         .writeLong(hello.diskId())
                         .writeLong(hello.bootNonce())
-                        .writeBoolean(hello.acceptsCopies());
+                        .writeBoolean(hello.acceptsCopies())
+                        .writePosition(hello.lastPosition())
+                        .writeString(hello.address());
             case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
             case Consensus consensus ->
                 ConsensusMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
@@ -72,12 +86,14 @@ sealed interface PeerFrame {
             throw new CorruptDataException(
                     "the peer uses protocol version " + version + ", expected " + PROTOCOL_VERSION);
         }
-        // Release 1.0.0 neither writes nor reads the last field.
+        // Release 1.0.0 neither writes nor reads the last three fields, and releases up to 3.1.0 the last two.
         return new Hello(
                 input.readEnum(Channel.values()),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),
-                input.hasRemaining() && input.readBoolean());
+                input.hasRemaining() && input.readBoolean(),
+                input.hasRemaining() ? input.readPosition() : LogPosition.ORIGIN,
+                input.hasRemaining() ? input.readString() : "");
     }
 }

@@ -3,6 +3,7 @@ package io.interlock.replication.peer;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
@@ -31,6 +32,7 @@ public final class PeerNetwork {
     private final EventLoop loop;
     private final Network network;
     private final Supplier<HardState> hardState;
+    private final Supplier<LogPosition> lastPosition;
     private final long bootNonce;
     private final PeerListener listener;
     private final Map<String, Peer> peers = new TreeMap<>();
@@ -45,12 +47,14 @@ public final class PeerNetwork {
             ReplicationSettings settings,
             ReplicationEnvironment environment,
             Supplier<HardState> hardState,
+            Supplier<LogPosition> lastPosition,
             long bootNonce,
             PeerListener listener) {
         this.settings = settings;
         this.loop = environment.consensusLoop();
         this.network = environment.network();
         this.hardState = hardState;
+        this.lastPosition = lastPosition;
         this.bootNonce = bootNonce;
         this.listener = listener;
         this.addresses = settings.seedAddresses();
@@ -102,7 +106,14 @@ public final class PeerNetwork {
 
     PeerFrame.Hello createHello(PeerFrame.Channel channel) {
         HardState state = hardState.get();
-        return new PeerFrame.Hello(channel, state.incarnation(), state.self().diskId(), bootNonce, true);
+        return new PeerFrame.Hello(
+                channel,
+                state.incarnation(),
+                state.self().diskId(),
+                bootNonce,
+                true,
+                lastPosition.get(),
+                settings.seedAddresses().getOrDefault(settings.replicaId(), ""));
     }
 
     /** Returns whether this replica may exchange messages with a replica of {@code incarnation}. */
@@ -124,10 +135,10 @@ public final class PeerNetwork {
             return null;
         }
         if (previous != null && previous.getBootNonce() != hello.bootNonce()) {
-            if (previous.isResponsive()) {
+            if (previous.isResponsive() && !previous.isSupersededBy(hello)) {
                 return null;
             }
-            closePeer(previous, "the peer has restarted");
+            closePeer(previous, "the peer has restarted or was replaced");
         }
         Peer peer = peers.computeIfAbsent(replicaId, id -> new Peer(id, hello, loop));
         boolean wasOpen = peer.isOpen();

@@ -41,6 +41,9 @@ public final class Ticks {
     /** How long control frames are sent twice after a stall. */
     public static final int COPY_PERIOD = 400;
 
+    /** How long the application loop of a leader may run no task before the leadership is transferred. */
+    public static final int APPLICATION_TIMEOUT = 200;
+
     public static final int TRANSFER_TIMEOUT = 30;
     public static final int READ_TIMEOUT = 100;
     public static final int RECONNECT_INTERVAL = 20;

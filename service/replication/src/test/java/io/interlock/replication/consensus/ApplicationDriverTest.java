@@ -81,7 +81,7 @@ class ApplicationDriverTest {
     }
 
     private static List<CommittedEntry> createEntries(long firstIndex, long lastIndex, int payloadBytes) {
-        Operation data = Operation.Data.splitPayload(new byte[payloadBytes]).getFirst();
+        Operation data = new Operation.Data(new byte[payloadBytes], true);
         return LongStream.rangeClosed(firstIndex, lastIndex)
                 .mapToObj(index -> new CommittedEntry(new Entry(index, 1, data), Snapshot.EMPTY.cluster(), false))
                 .toList();

@@ -106,7 +106,9 @@ class PeerFrameTest {
                         random.nextLong(),
                         random.nextLong(),
                         random.nextLong(),
-                        random.nextBoolean()),
+                        random.nextBoolean(),
+                        new LogPosition(term, index),
+                        "host:1"),
                 new PeerFrame.Copy(index, bytes),
                 new PeerFrame.Chunk(PayloadKind.values()[random.nextInt(2)], term, bytes));
         return Stream.concat(messages.map(PeerFrame.Consensus::new), otherFrames)

@@ -88,7 +88,9 @@ final class SimulatedConnection implements Connection {
     }
 
     private void enqueueSegment(byte[] payload) {
-        long latencyNs = world.drawLatencyNs() + world.getRouteDelayNs(peer.process, process);
+        long latencyNs = world.drawLatencyNs()
+                + world.getRouteDelayNs(peer.process, process)
+                + world.reserveTransmissionNs(peer.process, process, payload == null ? 0 : payload.length);
         incoming.add(new Segment(world.getTimeNs() + latencyNs, payload));
         world.schedule(latencyNs, () -> process.runTask(this::deliverSegments));
     }

@@ -35,6 +35,8 @@ public final class SimulatedWorld {
     private final SplittableRandom random;
     final Map<String, SimulatedNetwork.Listener> listeners = new HashMap<>();
 
+    private final Map<Route, Long> busyUntilNsByRoute = new HashMap<>();
+    private long nsPerByte;
     private long timeNs;
     private long eventCount;
     private long minLatencyNs = 50_000;
@@ -74,6 +76,11 @@ public final class SimulatedWorld {
     /** Sets a further one-way delay of frames, as a function of the sending and the receiving host. */
     public void setRouteDelay(ToLongBiFunction<String, String> delayNs) {
         routeDelayNs = delayNs;
+    }
+
+    /** Limits each direction between two hosts, for all of their connections together. */
+    public void setBandwidth(long bitsPerSecond) {
+        nsPerByte = 8_000_000_000L / bitsPerSecond;
     }
 
     /** Holds everything sent in one direction, as TCP does, until {@link #heal}. Connection attempts time out. */
@@ -146,6 +153,17 @@ public final class SimulatedWorld {
 
     long getRouteDelayNs(SimulatedProcess sender, SimulatedProcess receiver) {
         return routeDelayNs.applyAsLong(sender.getHost(), receiver.getHost());
+    }
+
+    /** Queues {@code byteCount} bytes on the route, and returns the time until they are transmitted. */
+    long reserveTransmissionNs(SimulatedProcess sender, SimulatedProcess receiver, int byteCount) {
+        if (nsPerByte == 0) {
+            return 0;
+        }
+        Route route = new Route(sender.getHost(), receiver.getHost());
+        long endNs = Math.max(timeNs, busyUntilNsByRoute.getOrDefault(route, 0L)) + byteCount * nsPerByte;
+        busyUntilNsByRoute.put(route, endNs);
+        return endNs - timeNs;
     }
 
     boolean isBlocked(SimulatedProcess sender, SimulatedProcess receiver) {
