@@ -10,7 +10,10 @@ export function listDecisions(page) {
   return page.decisions.map((decision) => ({ ...decision, currentPermit: page.currentPermits[decision.permitId] }));
 }
 
-export function describeMovementCause({ cause, user, omittedCount }) {
+export function describeMovementCause({ cause, user, omittedCount, foundAfterRestore }) {
+  if (foundAfterRestore && cause === "UNCOMMANDED") {
+    return "for an unknown reason before a restore";
+  }
   const text = { PERMIT: `by ${user}`, RELAYED_COMMAND: "by the SCADA, unchecked", UNCOMMANDED: "without a command" }[
     cause
   ];

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param user the holder of {@code permitId}; both are null unless the cause is PERMIT
  * @param omittedCount the movements of this switch since its previous archived one, which exceeded the rate limit
+ * @param foundAfterRestore true if the first snapshot after a restore showed it, so that a lost command may explain it
  */
 @SinceLevel(2)
 public record Movement(
@@ -21,8 +22,35 @@ public record Movement(
         long networkVersion,
         long wallTimeMs,
         long logTimeMs,
-        long omittedCount)
+        long omittedCount,
+        @SinceLevel(value = 4, omittable = true) boolean foundAfterRestore)
         implements Resource {
+    /** Creates a movement that no restore has hidden. */
+    public Movement(
+            String device,
+            String station,
+            Action action,
+            Cause cause,
+            @Nullable String user,
+            @Nullable String permitId,
+            long networkVersion,
+            long wallTimeMs,
+            long logTimeMs,
+            long omittedCount) {
+        this(
+                device,
+                station,
+                action,
+                cause,
+                user,
+                permitId,
+                networkVersion,
+                wallTimeMs,
+                logTimeMs,
+                omittedCount,
+                false);
+    }
+
     /** What explains a movement. */
     public enum Cause {
         PERMIT,

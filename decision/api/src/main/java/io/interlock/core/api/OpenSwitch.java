@@ -21,8 +21,10 @@ public record OpenSwitch(
     /** {@code justification} is abbreviated; the archive has all of it. */
     public record Withdrawal(String user, String justification) {}
 
+    /** A breaker that a restore found open may have tripped, so it counts too. */
     public boolean isUnreleasedTrip() {
-        return cause == Cause.TRIPPED && releasedBy == null;
+        return (cause == Cause.TRIPPED || (cause == Cause.UNRECORDED && openedAtWallTimeMs != null))
+                && releasedBy == null;
     }
 
     /** Why the switch is open. */
@@ -31,7 +33,7 @@ public record OpenSwitch(
         TRIPPED,
         /** A command opened it, or it is no breaker. */
         SWITCHED_OFF,
-        /** It has been open since its first report. */
+        /** It has been open since its first report, or is a breaker that a restore found open. */
         UNRECORDED
     }
 }

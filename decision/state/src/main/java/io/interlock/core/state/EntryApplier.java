@@ -69,6 +69,13 @@ final class EntryApplier {
             case EntryContent.Restore restore -> {
                 state.incarnation = restore.incarnation();
                 state.getTables().applyRestore(transaction);
+                if (transaction.getFormatLevel() >= OpenSwitches.RESTORE_LEVEL) {
+                    state.getModel()
+                            .getDefinition()
+                            .stations()
+                            .forEach(station ->
+                                    OpenSwitches.endReleases(state.getSupervision(), state.getModel(), station.id()));
+                }
             }
             case EntryContent.Telemetry telemetry -> applyTelemetry(telemetry);
             case EntryContent.Setups setups ->

@@ -12,6 +12,7 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.log.EntryContent;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,29 @@ class SwitchReleaseTest {
 
         assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
         assertThat(findOpenSwitch("B0").releasedBy()).isEqualTo("alice");
+    }
+
+    @Test
+    void endsEveryReleaseAtARestore() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        submitRelease("alice", false, null, "A0");
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+    }
+
+    @Test
+    void needsAReleaseButRaisesNoTripForABreakerThatARestoreFindsOpen() {
+        interlock.createChangeReport("A0", PointValue.OPEN);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        interlock.connectStations();
+        interlock.changePoint("B0", PointValue.OPEN);
+        interlock.reloadFollower();
+
+        assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNull();
+        assertThat(findOpenSwitch("A0").cause()).isEqualTo(OpenSwitch.Cause.UNRECORDED);
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+        assertThat(findOpenSwitch("B0").cause()).isEqualTo(OpenSwitch.Cause.TRIPPED);
     }
 
     private Resource submitRelease(String user, boolean withdraw, Long networkVersion, String... devices) {

@@ -57,7 +57,14 @@ final class MovementTracker {
                 supervision.samplePilotLink(link.station(), tables, transaction);
             }
         }
-        transaction.getReportedChanges().forEach(this::trackChange);
+        List<ReportedChange> changes = transaction.getReportedChanges();
+        for (int index = 0; index < changes.size(); index++) {
+            // Only after a restore does a first snapshot have an earlier position to differ from.
+            trackChange(
+                    changes.get(index),
+                    transaction.isFromFirstSnapshot(index)
+                            && transaction.getFormatLevel() >= OpenSwitches.RESTORE_LEVEL);
+        }
         addresses.checkMovements();
     }
 
@@ -102,7 +109,7 @@ final class MovementTracker {
         transaction.raiseAlarm(code, permit.station(), List.of(permit.device()), List.of(), message);
     }
 
-    private void trackChange(ReportedChange change) {
+    private void trackChange(ReportedChange change, boolean isFoundAfterRestore) {
         int point = change.point();
         PointHistory history = supervision.points.getHistory(point);
         Reading known = change.previous().isUnknown() ? history.lastKnown() : change.previous();
@@ -125,7 +132,11 @@ final class MovementTracker {
             }
         } else if (change.current() != known && model.isSwitch(point)) {
             trackMovement(
-                    point, change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE, history, change.permit());
+                    point,
+                    change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE,
+                    history,
+                    change.permit(),
+                    isFoundAfterRestore);
         } else if (history.lastKnown() != null) {
             supervision.points.setHistory(point, history.withLastKnown(null, null));
         }
@@ -137,7 +148,12 @@ final class MovementTracker {
                 && transaction.getLogTimeMs() - history.lastMovement().logTimeMs() < MAX_EVENT_DELAY_MS;
     }
 
-    private void trackMovement(int device, Action action, PointHistory history, @Nullable Permit attributedPermit) {
+    private void trackMovement(
+            int device,
+            Action action,
+            PointHistory history,
+            @Nullable Permit attributedPermit,
+            boolean isFoundAfterRestore) {
         long logTimeMs = transaction.getLogTimeMs();
         Permit permit = transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL
                 ? attributedPermit
@@ -156,9 +172,10 @@ final class MovementTracker {
                 transaction.getVersion(),
                 transaction.getWallTimeMs(),
                 logTimeMs,
-                history.omittedCount());
+                history.omittedCount(),
+                isFoundAfterRestore);
         transaction.addMovement(movement);
-        boolean isTrip = isPossibleTrip(model.getSwitchKind(device), action, cause);
+        boolean isTrip = !isFoundAfterRestore && isPossibleTrip(model.getSwitchKind(device), action, cause);
         boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {
             boolean isChattering = !isWithinLimits || history.omittedCount() > 0;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Why each switch is open, and who has released it. The release is part of its history, so a movement ends it. */
 public final class OpenSwitches {
+    /** From this format level, a restore ends all releases, and the movements that it hid raise no alarm. */
+    public static final int RESTORE_LEVEL = 4;
+
     private OpenSwitches() {}
 
     /** Returns null unless {@code device} is an {@link OpenSwitch} by its last known position. */
@@ -41,10 +44,12 @@ public final class OpenSwitches {
                     history.releasedBy(),
                     withdrawal);
         }
+        OpenSwitch.Cause tripCause =
+                movement.foundAfterRestore() ? OpenSwitch.Cause.UNRECORDED : OpenSwitch.Cause.TRIPPED;
         return new OpenSwitch(
                 definition.id(),
                 definition.station(),
-                hasTripped(definition.kind(), history) ? OpenSwitch.Cause.TRIPPED : OpenSwitch.Cause.SWITCHED_OFF,
+                hasTripped(definition.kind(), history) ? tripCause : OpenSwitch.Cause.SWITCHED_OFF,
                 movement.user(),
                 movement.wallTimeMs(),
                 history.releasedBy(),

@@ -58,7 +58,11 @@ final class TelemetryApplier {
         Snapshot snapshot = report.snapshot();
         boolean isSameEpoch = previous.hasEpoch(report.epoch());
         if (snapshot != null) {
+            int changeCount = transaction.getReportedChanges().size();
             applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
+            if (previous.coverage() == StationStream.Coverage.NONE) {
+                transaction.markFirstSnapshot(changeCount);
+            }
             attributor.attributeChanges(report);
         }
         if (report.hasData()) {

@@ -6,6 +6,7 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.Resource;
 import io.interlock.core.state.log.AlarmChange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Transaction {
     private final List<Movement> movements = new ArrayList<>();
     private final List<AlarmChange> alarmChanges = new ArrayList<>();
 
+    private final BitSet firstSnapshotChanges = new BitSet(0);
     private @Nullable ModelMigration migration;
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
@@ -82,6 +84,15 @@ public final class Transaction {
 
     public List<ReportedChange> getReportedChanges() {
         return reportedChanges;
+    }
+
+    /** Marks the reported changes from {@code startIndex} as those of a station's first snapshot in this incarnation. */
+    void markFirstSnapshot(int startIndex) {
+        firstSnapshotChanges.set(startIndex, reportedChanges.size());
+    }
+
+    public boolean isFromFirstSnapshot(int changeIndex) {
+        return firstSnapshotChanges.get(changeIndex);
     }
 
     void setMigration(ModelMigration newMigration) {
