@@ -70,6 +70,16 @@ class Iec104BacklogTest extends AbstractIec104Test {
     }
 
     @Test
+    void reportsTheMovementOfAStreamThatEndedBeforeItsFirstReply() {
+        signalOverflow();
+        sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
+        signalOverflow();
+        runForMs(650);
+
+        assertThat(listBacklogPositions()).containsExactly(Position.CLOSED, Position.OPEN);
+    }
+
+    @Test
     void endsABacklogOnlyOnceTheStationIsIdle() {
         signalOverflow();
         for (int count = 0; count < 200; count++) {

@@ -31,6 +31,9 @@ final class MovementSequence {
     /** The length of the prefix that may repeat logged movements, and is logged only in place of a lost stream. */
     private long doubtfulCount;
 
+    /** The count of the latest movement whose position an event showed the switch to have left. */
+    private long passedCount;
+
     private static final class Cursor {
         long reportedCount;
 
@@ -77,6 +80,11 @@ final class MovementSequence {
         return advanceCursor(stream, position, true, logTimeMs);
     }
 
+    /** Records that the switch has left the position that {@code stream} showed last. */
+    void markPassed(PrivateStream stream) {
+        passedCount = Math.max(passedCount, getCursor(stream).reportedCount);
+    }
+
     /** Records that a logged report of {@code stream} shows {@code position}. */
     void markLogged(PrivateStream stream, Position position, long logTimeMs) {
         if (getPosition(loggedCount) != position) {
@@ -106,6 +114,13 @@ final class MovementSequence {
         long reportedCount = getCursor(followed).reportedCount;
         while (isUnknown && loggedCount < reportedCount) {
             positions.add(getPosition(++loggedCount));
+        }
+        if (!isUnknown
+                && (count - loggedCount) % 2 == 1
+                && passedCount == count
+                && countMovementsBefore(followed.getWatermarkMs()) == count) {
+            // The reading shows the return, which the other gateway may never confirm.
+            appendMovement(arrivalTimesMs.getLong(arrivalTimesMs.size() - 1));
         }
         for (; loggedCount + 2 <= count; loggedCount += 2) {
             if (loggedCount + 2 <= reportedCount

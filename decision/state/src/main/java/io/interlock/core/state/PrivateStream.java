@@ -10,6 +10,9 @@ final class PrivateStream {
     /** Replies overtake events, so a gateway can report a movement while its watermark advances by this much. */
     private static final long MAX_EVENT_LAG_MS = 1_500;
 
+    /** The default t1. A link that outlasts its last watermark by more has no stream, and is a standby connection. */
+    private static final long MAX_STALL_MS = 15_000;
+
     private final String gateway;
     private final StationStream previousTermStream;
     private final long termStartMs;
@@ -25,6 +28,7 @@ final class PrivateStream {
     private long contiguousSinceMs = Long.MAX_VALUE;
     private long backlogStartMs = Long.MIN_VALUE;
     private long restartMs = Long.MIN_VALUE;
+    private long lastLinkedMs;
     private boolean isRestarting;
 
     PrivateStream(String gateway, StationStream previousTermStream, long termStartMs, boolean wasLinkedAtTermStart) {
@@ -32,6 +36,7 @@ final class PrivateStream {
         this.previousTermStream = previousTermStream;
         this.termStartMs = termStartMs;
         this.wasLinkedAtTermStart = wasLinkedAtTermStart;
+        lastLinkedMs = wasLinkedAtTermStart ? termStartMs : Long.MIN_VALUE;
     }
 
     /** Starts to read {@code report}, and returns true if it follows a gap. {@code applied} is the logged stream. */
@@ -50,12 +55,33 @@ final class PrivateStream {
         if (report.snapshot() != null) {
             isRestarting = true;
             restartMs = logTimeMs;
-            // A link without a stream is the standby of a single active connection, and shares the station's queue.
-            backlogStartMs = !isSameEpoch && applied.gateways().contains(gateway) && applied.watermark() != null
-                    ? applied.watermark().logTimeMs() - MAX_EVENT_LAG_MS
-                    : completeUntilMs;
+            backlogStartMs = estimateBacklogStartMs(applied);
         }
         return true;
+    }
+
+    /**
+     * A station repeats what it queued while this gateway had no link or, with a single active connection, what the previous
+     * connection did not acknowledge.
+     */
+    private long estimateBacklogStartMs(StationStream applied) {
+        if (completeUntilMs != Long.MIN_VALUE && lastLinkedMs <= watermarkMs + MAX_STALL_MS) {
+            return completeUntilMs;
+        }
+        if (applied.watermark() == null) {
+            return Long.MIN_VALUE;
+        }
+        long appliedMs = applied.watermark().logTimeMs();
+        if (lastLinkedMs != Long.MIN_VALUE) {
+            return Math.min(lastLinkedMs, appliedMs) - MAX_EVENT_LAG_MS;
+        }
+        boolean hasOtherStream = applied.activeGateway() != null && !gateway.equals(applied.activeGateway());
+        return hasOtherStream ? Long.MIN_VALUE : appliedMs - MAX_EVENT_LAG_MS;
+    }
+
+    /** Records that the gateway has a link at {@code logTimeMs}, with or without a stream. */
+    void markLinked(long logTimeMs) {
+        lastLinkedMs = logTimeMs;
     }
 
     /** {@code reportWatermarkMs} is {@link Long#MIN_VALUE} unless the report has a valid watermark. */

@@ -1,16 +1,13 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.Movement;
-import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.PointChange;
 import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
-import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
-import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.StationStream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamMerger {
     private final InterlockState state;
-    private final String station;
+    private final AppliedStation station;
     private final TermStart termStart;
     private final StationStream previousTermStream;
     private final Map<String, PrivateStream> streamsByGateway = new HashMap<>();
@@ -40,11 +37,11 @@ final class StreamMerger {
     /** {@code unprovenMs} is the part of the step to {@code logTimeMs} that may have taken no real time. */
     record TermStart(long logTimeMs, long unprovenMs, Set<String> linkedGateways) {}
 
-    StreamMerger(InterlockState state, String station, TermStart termStart) {
+    StreamMerger(InterlockState state, String stationId, TermStart termStart) {
         this.state = state;
-        this.station = station;
+        this.station = new AppliedStation(state, stationId);
         this.termStart = termStart;
-        previousTermStream = getAppliedStream();
+        previousTermStream = station.getAppliedStream();
     }
 
     void addStandbyReport(String gateway, StationReport report, long logTimeMs) {
@@ -53,7 +50,7 @@ final class StreamMerger {
             if ((change.value() == PointValue.UNCONFIRMED || change.value() == PointValue.INTERMEDIATE)
                     && report.snapshot() == null
                     && loggedChangeTimesMs.getOrDefault(change.point(), termStart.logTimeMs()) < stream.getWatermarkMs()
-                    && findPoint(change.point()) != IdIndex.ABSENT) {
+                    && station.findPoint(change.point()) != IdIndex.ABSENT) {
                 unloggedChangeTimesMs.putIfAbsent(change.point(), logTimeMs);
             }
         }
@@ -63,9 +60,9 @@ final class StreamMerger {
     /** Records the movements of {@code report}, and returns it with just the passed positions that the log lacks. */
     StationReport addReport(String gateway, StationReport report, long logTimeMs) {
         PrivateStream stream = getStream(gateway);
-        if (stream.startReport(report, getAppliedStream(), logTimeMs) && report.snapshot() != null) {
+        if (stream.startReport(report, station.getAppliedStream(), logTimeMs) && report.snapshot() != null) {
             for (PointReading reading : report.snapshot().readings()) {
-                addPosition(stream, reading.point(), findPosition(reading.value()), false, logTimeMs);
+                addPosition(stream, reading.point(), reading.value().findPosition(), false, logTimeMs);
             }
         }
         List<PointChange> changes = new ArrayList<>(report.changes().size());
@@ -75,7 +72,11 @@ final class StreamMerger {
             boolean isUnlogged = false;
             if (change.sequence() > stream.getSequence()) {
                 isUnlogged = addPosition(stream, change.point(), passed, isBacklog, logTimeMs);
-                addPosition(stream, change.point(), findPosition(change.value()), false, logTimeMs);
+                MovementSequence movements = movementsBySwitch.get(change.point());
+                if (isUnlogged && movements != null) {
+                    movements.markPassed(stream);
+                }
+                addPosition(stream, change.point(), change.value().findPosition(), false, logTimeMs);
             }
             changes.add(new PointChange(change.sequence(), change.point(), change.value(), isUnlogged ? passed : null));
         }
@@ -91,17 +92,20 @@ final class StreamMerger {
     /** Records that {@code report} is being logged. {@code bridgesGap} is true unless it continues the logged stream. */
     void markLogged(String gateway, StationReport report, boolean bridgesGap, long logTimeMs) {
         PrivateStream stream = getStream(gateway);
+        station.getAppliedStream()
+                .gateways()
+                .forEach(linked -> getStream(linked).markLinked(logTimeMs));
         if (bridgesGap) {
             unloggedMovementsBySwitch.values().forEach(MovementSequence::acceptDoubtfulMovements);
         }
         if (report.snapshot() != null) {
             for (PointReading reading : report.snapshot().readings()) {
-                markPositionLogged(stream, reading.point(), findPosition(reading.value()), logTimeMs);
+                markPositionLogged(stream, reading.point(), reading.value().findPosition(), logTimeMs);
             }
         }
         for (PointChange change : report.changes()) {
             markPositionLogged(stream, change.point(), change.passedPosition(), logTimeMs);
-            markPositionLogged(stream, change.point(), findPosition(change.value()), logTimeMs);
+            markPositionLogged(stream, change.point(), change.value().findPosition(), logTimeMs);
             loggedChangeTimesMs.put(change.point(), logTimeMs);
             unloggedChangeTimesMs.remove(change.point());
         }
@@ -109,7 +113,7 @@ final class StreamMerger {
 
     /** Returns true if {@code gateway} has reported every change since the last logged watermark. */
     boolean coversGap(String gateway) {
-        Watermark applied = getAppliedStream().watermark();
+        Watermark applied = station.getAppliedStream().watermark();
         return applied != null && getStream(gateway).getContiguousSinceMs() <= applied.logTimeMs();
     }
 
@@ -124,44 +128,23 @@ final class StreamMerger {
         }
         PrivateStream stream = getStream(gateway);
         Map<String, List<Position>> positionsByPoint = new LinkedHashMap<>();
-        unloggedChangeTimesMs.keySet().removeIf(point -> findPoint(point) == IdIndex.ABSENT);
+        unloggedChangeTimesMs.keySet().removeIf(point -> station.findPoint(point) == IdIndex.ABSENT);
         unloggedChangeTimesMs.forEach((point, arrivalMs) -> {
             if (arrivalMs < stream.getWatermarkMs()) {
                 positionsByPoint.put(point, List.of());
             }
         });
-        unloggedMovementsBySwitch.keySet().removeIf(device -> findKnownPosition(device) == null);
+        unloggedMovementsBySwitch.keySet().removeIf(device -> station.findKnownPosition(device) == null);
         unloggedMovementsBySwitch.forEach((device, movements) -> {
-            List<Position> positions =
-                    movements.drainPassedPositions(stream, getReported(device).isUnknown());
+            List<Position> positions = movements.drainPassedPositions(
+                    stream, station.getReported(device).isUnknown());
             if (!positions.isEmpty()) {
                 positionsByPoint.put(device, positions);
             }
         });
         unloggedMovementsBySwitch.values().removeIf(movements -> !movements.hasUnloggedMovement());
         unloggedChangeTimesMs.keySet().removeAll(positionsByPoint.keySet());
-        return createReport(positionsByPoint);
-    }
-
-    /** Each point is unknown while it passes its positions, which changes its sections and makes each one a movement. */
-    private @Nullable StationReport createReport(Map<String, List<Position>> positionsByPoint) {
-        StationStream applied = getAppliedStream();
-        long sequence = applied.sequence();
-        List<PointChange> changes = new ArrayList<>();
-        positionsByPoint.forEach((point, positions) -> {
-            Reading reported = getReported(point);
-            if (reported != Reading.NEVER_REPORTED) {
-                PointValue value = PointValue.valueOf(reported.name());
-                PointValue unknown = reported.isUnknown() ? value : PointValue.UNCONFIRMED;
-                changes.add(new PointChange(sequence, point, unknown));
-                positions.forEach(position -> changes.add(new PointChange(sequence, point, unknown, position)));
-                changes.add(new PointChange(sequence, point, value));
-            }
-        });
-        return changes.isEmpty()
-                ? null
-                : new StationReport(
-                        station, applied.epoch(), sequence, sequence, null, List.copyOf(changes), List.of(), null);
+        return station.createReport(positionsByPoint);
     }
 
     /** Returns true if {@code position} may be a movement that the log lacks. */
@@ -172,7 +155,7 @@ final class StreamMerger {
         }
         MovementSequence movements = movementsBySwitch.get(device);
         if (movements == null) {
-            Position known = findKnownPosition(device);
+            Position known = station.findKnownPosition(device);
             if (known == null || known == position) {
                 return known == null && !isBacklog;
             }
@@ -192,7 +175,7 @@ final class StreamMerger {
     }
 
     private MovementSequence createMovements(String device, Position known) {
-        Movement last = state.findLastMovement(findPoint(device));
+        Movement last = state.findLastMovement(station.findPoint(device));
         MovementSequence movements =
                 new MovementSequence(known, last == null ? Long.MIN_VALUE : last.logTimeMs() + termStart.unprovenMs());
         movementsBySwitch.put(device, movements);
@@ -207,40 +190,5 @@ final class StreamMerger {
                         previousTermStream,
                         termStart.logTimeMs(),
                         termStart.linkedGateways().contains(gateway)));
-    }
-
-    private StationStream getAppliedStream() {
-        return state.getTables()
-                .stations()
-                .getStream(state.getModel().getStations().requireIndex(station));
-    }
-
-    private Reading getReported(String pointId) {
-        return state.getTables().stations().getReported(findPoint(pointId));
-    }
-
-    private @Nullable Position findKnownPosition(String device) {
-        int point = findPoint(device);
-        Reading known = point == IdIndex.ABSENT || state.getFormatLevel() < Supervision.FORMAT_LEVEL
-                ? null
-                : state.getSupervision().findKnownValue(point, state.getTables());
-        return known == null ? null : findPosition(PointValue.valueOf(known.name()));
-    }
-
-    /** Returns {@link IdIndex#ABSENT} unless the current model gives the point to this station. */
-    private int findPoint(String pointId) {
-        GridModel model = state.getModel();
-        int point = model.getPoints().findIndex(pointId);
-        return point != IdIndex.ABSENT && model.getStations().hasId(model.getPointStation(point), station)
-                ? point
-                : IdIndex.ABSENT;
-    }
-
-    private static @Nullable Position findPosition(PointValue value) {
-        return switch (value) {
-            case OPEN -> Position.OPEN;
-            case CLOSED -> Position.CLOSED;
-            default -> null;
-        };
     }
 }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,12 +27,10 @@ import org.jspecify.annotations.Nullable;
  * replace it with a snapshot, less what the other gateway has already delivered.
  */
 final class TelemetryFilter {
-    /** Up to this age of the readings, a gap is left for the other gateway to cover, which keeps section versions. */
-    private static final long GAP_WAIT_MS = 750;
-
     private final InterlockState state;
     private final TelemetryProgress progress;
     private final Set<String> dueSnapshots;
+    private final Map<String, DeferredSnapshot> deferredSnapshots;
     private final IdIndex stationIds;
     private final StationTable stations;
     private final String gateway;
@@ -42,6 +41,7 @@ final class TelemetryFilter {
     private final Set<String> snapshotRequests = new LinkedHashSet<>();
     private final List<StationReport> acceptedReports = new ArrayList<>();
     private final List<StreamMerger> updatedMergers = new ArrayList<>();
+    private final List<StationReport> sharedReportsWithChanges = new ArrayList<>();
     private final BitSet acceptedStations = new BitSet();
     private final List<String> stationsWithGap = new ArrayList<>();
     private Set<String> followedStations = Set.of();
@@ -57,6 +57,7 @@ final class TelemetryFilter {
         this.state = state;
         this.progress = progress;
         dueSnapshots = progress.getDueSnapshots(gateway);
+        deferredSnapshots = progress.getDeferredSnapshots(gateway);
         this.gateway = gateway;
 
         this.logTimeMs = logTimeMs;
@@ -88,7 +89,11 @@ final class TelemetryFilter {
                     // A station's second report is judged against the state after its first.
                     emitEntry(List.of(), List.of());
                 }
-                addReport(station, report);
+                if (followedStations.contains(report.station())) {
+                    addPrivateReport(station, report);
+                } else {
+                    addSharedReport(station, report);
+                }
             }
         }
         if (batch.hasAllLinks()
@@ -112,28 +117,64 @@ final class TelemetryFilter {
         emitEntry(selectByLink(linksUp.stream(), false), selectByLink(linksDown, true));
     }
 
-    private void addReport(int station, StationReport report) {
+    private void addPrivateReport(int station, StationReport report) {
         StationStream stream = stations.getStream(station);
-        boolean hasGap = !stream.hasEpoch(report.epoch()) || report.fromSequence() > stream.sequence();
-        StreamMerger merger = followedStations.contains(report.station()) ? progress.getMerger(report.station()) : null;
-        StationReport accepted = filterReport(
-                station, stream, merger == null ? report : merger.addReport(gateway, report, logTimeMs), hasGap);
-        if (accepted == null) {
-            return;
-        }
-        acceptedReports.add(accepted);
-        acceptedStations.set(station);
-        if (hasGap && (merger == null || !merger.coversGap(gateway))) {
-            stationsWithGap.add(report.station());
-        }
-        if (merger != null) {
+        boolean hasGap = hasGap(stream, report);
+        StreamMerger merger = progress.getMerger(report.station());
+        StationReport accepted = acceptReport(station, stream, merger.addReport(gateway, report, logTimeMs));
+        if (accepted != null) {
+            if (hasGap && !merger.coversGap(gateway)) {
+                stationsWithGap.add(report.station());
+            }
             merger.markLogged(gateway, accepted, hasGap, logTimeMs);
             updatedMergers.add(merger);
         }
     }
 
+    /** Adds a report of the station link, whose stream either gateway can continue. */
+    private void addSharedReport(int station, StationReport received) {
+        StationStream stream = stations.getStream(station);
+        if (!received.changes().isEmpty()) {
+            sharedReportsWithChanges.add(received);
+        }
+        if (!hasGap(stream, received)) {
+            deferredSnapshots.remove(received.station());
+            acceptReport(station, stream, received);
+            return;
+        }
+        DeferredSnapshot deferred =
+                deferredSnapshots.computeIfAbsent(received.station(), absent -> new DeferredSnapshot());
+        StationReport report = deferred.appendReport(received);
+        boolean hasGap = hasGap(stream, report);
+        if (hasGap
+                && canOtherGatewayContinue(stream, report)
+                && deferred.shouldWait(stream, logTimeMs)
+                && !changesPointList(station, report)) {
+            if (report.snapshot() != null) {
+                dueSnapshots.add(report.station());
+            }
+        } else if (acceptReport(station, stream, report) != null) {
+            deferredSnapshots.remove(report.station());
+            if (hasGap) {
+                stationsWithGap.add(report.station());
+                progress.addBridgedGap(report);
+            }
+        }
+    }
+
+    private static boolean hasGap(StationStream stream, StationReport report) {
+        return !stream.hasEpoch(report.epoch()) || report.fromSequence() > stream.sequence();
+    }
+
     /** Call it after the batch's own reports are applied. */
     private void emitSkippedChanges() {
+        for (StationReport report : sharedReportsWithChanges) {
+            BridgedGap gap = progress.findBridgedGap(report.station());
+            StationReport skipped = gap == null ? null : gap.drainSkippedChanges(report);
+            if (skipped != null) {
+                acceptedReports.add(skipped);
+            }
+        }
         for (StreamMerger merger : updatedMergers) {
             StationReport skipped = merger.drainSkippedChanges(gateway);
             if (skipped != null) {
@@ -143,23 +184,15 @@ final class TelemetryFilter {
         emitEntry(List.of(), List.of());
     }
 
-    /** Returns the part of {@code report} to log, if any. */
-    private @Nullable StationReport filterReport(
-            int station, StationStream stream, StationReport report, boolean hasGap) {
+    /** Adds the new part of {@code report} to the next entry and returns it, if there is one. */
+    private @Nullable StationReport acceptReport(int station, StationStream stream, StationReport report) {
+        boolean hasGap = hasGap(stream, report);
         Watermark watermark = findNewerWatermark(stream, report);
         boolean isSameEpoch = stream.hasEpoch(report.epoch());
         // Only a snapshot clears a pending device, and the gateway that reported it may have failed.
         if (report.snapshot() != null
                 || (!report.commands().isEmpty() && !stream.pendingDevices().isEmpty())) {
             dueSnapshots.add(report.station());
-        }
-        // A followed gateway has a stream of its own, which no other can continue.
-        if (hasGap
-                && isSameEpoch
-                && !followedStations.contains(report.station())
-                && isCoveredByOtherGateway(stream)
-                && !changesPointList(station, report)) {
-            return null;
         }
         boolean usesSnapshot = hasCurrentSnapshot(report)
                 && (isSameEpoch ? report.toSequence() >= stream.sequence() : isLaterEpoch(stream, watermark));
@@ -179,8 +212,11 @@ final class TelemetryFilter {
             // The log may have the first changes of a private stream from the other gateway. The merger adds the rest.
             long startSequence =
                     followedStations.contains(report.station()) ? report.toSequence() : report.fromSequence();
-            return trimmer.trimReport(
+            StationReport accepted = trimmer.trimReport(
                     station, report, hasGap ? startSequence : stream.sequence(), usesSnapshot, watermark);
+            acceptedReports.add(accepted);
+            acceptedStations.set(station);
+            return accepted;
         }
         return null;
     }
@@ -196,10 +232,9 @@ final class TelemetryFilter {
                 && state.getTables().permits().getDevicesInField(station).isEmpty();
     }
 
-    private boolean isCoveredByOtherGateway(StationStream stream) {
+    private boolean canOtherGatewayContinue(StationStream stream, StationReport report) {
         return stream.coverage() == Coverage.COMPLETE
-                && stream.watermark() != null
-                && stream.getAgeMs(logTimeMs) <= GAP_WAIT_MS
+                && stream.hasEpoch(report.epoch())
                 && stream.pendingDevices().isEmpty()
                 && stream.gateways().stream().anyMatch(other -> !other.equals(gateway));
     }

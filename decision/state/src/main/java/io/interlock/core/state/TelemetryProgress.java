@@ -1,9 +1,13 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.telemetry.StationReport;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader of one term remembers of the telemetry that it has not logged. */
 final class TelemetryProgress {
@@ -11,6 +15,11 @@ final class TelemetryProgress {
     private final StreamMerger.TermStart termStart;
     private final Map<String, StreamMerger> mergersByStation = new HashMap<>();
     private final Map<String, Set<String>> dueSnapshotsByGateway = new HashMap<>();
+    private final Map<String, Map<String, DeferredSnapshot>> deferredSnapshotsByGateway = new HashMap<>();
+    private final Map<String, BridgedGap> gapsByStation = new HashMap<>();
+
+    /** The model and the settings under which the deferred snapshots were classified. */
+    private List<?> catalogKey = List.of();
 
     TelemetryProgress(InterlockState state, StreamMerger.TermStart termStart) {
         this.state = state;
@@ -20,6 +29,26 @@ final class TelemetryProgress {
     /** {@code station} must be in the model. */
     StreamMerger getMerger(String station) {
         return mergersByStation.computeIfAbsent(station, absent -> new StreamMerger(state, station, termStart));
+    }
+
+    /** Returns the mutable map of the snapshots of {@code gateway} that wait behind a gap, by station. */
+    Map<String, DeferredSnapshot> getDeferredSnapshots(String gateway) {
+        List<?> currentKey = Arrays.asList(state.getModel(), state.settings);
+        if (!currentKey.equals(catalogKey)) {
+            catalogKey = currentKey;
+            deferredSnapshotsByGateway.clear();
+        }
+        return deferredSnapshotsByGateway.computeIfAbsent(gateway, absent -> new HashMap<>());
+    }
+
+    /** Call it before {@code bridge} is applied. It replaces the station's previous gap. */
+    void addBridgedGap(StationReport bridge) {
+        gapsByStation.put(bridge.station(), new BridgedGap(state, bridge));
+    }
+
+    @Nullable
+    BridgedGap findBridgedGap(String station) {
+        return gapsByStation.get(station);
     }
 
     /** Returns the mutable set of the stations whose last snapshot from {@code gateway} was dropped. */

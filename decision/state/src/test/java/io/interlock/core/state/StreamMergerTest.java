@@ -165,6 +165,16 @@ class StreamMergerTest {
     }
 
     @Test
+    void completesATripWhoseRecloseTheStandbyNeverConfirms() {
+        second.addReclosedTrip(false).changes.removeLast();
+        second.sequence--;
+        second.sendChanges();
+        pollStation(500, first);
+
+        assertThat(listMovements()).containsExactly(Action.OPEN, Action.CLOSE);
+    }
+
+    @Test
     void changesSectionsForAnEventAtTheStandbyThatEndsInNoMovement() {
         Decision permit = interlock.requestPermit("alice", "B0", Action.OPEN);
         second.addMovement(PointValue.CLOSED).sendChanges();

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
@@ -63,6 +64,7 @@ final class StationMonitor {
     private long nextPublicationNs;
     private List<String> alarmPoints = List.of();
     private @Nullable StationReadings readings;
+    private @Nullable ChangeStream lastStream;
     private boolean hasUnpolledChange;
     private long activeAtNs;
     private @Nullable String problem;
@@ -113,6 +115,14 @@ final class StationMonitor {
             readings.getObjects().forEach(MonitoredObject::publishEventPosition);
         }
         events.values().forEach(UnconfirmedEvent::discardEvent);
+    }
+
+    /** Call it before anything is appended to {@code stream}. */
+    void recordStreamStart(ChangeStream stream) {
+        if (lastStream != null) {
+            stream.inheritPositions(lastStream);
+        }
+        lastStream = stream;
     }
 
     void recordTransferStart(StationReadings connectionReadings) {

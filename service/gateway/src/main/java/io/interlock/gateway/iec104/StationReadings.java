@@ -77,6 +77,7 @@ final class StationReadings {
             }
         }
         stream = streamFactory.apply(0L, createImage());
+        monitor.recordStreamStart(stream);
         monitor.recordTransferStart(this);
     }
 
@@ -215,6 +216,7 @@ final class StationReadings {
         pollTimesNsByCommonAddress.clear();
         ChangeStream previous = stream;
         stream = streamFactory.apply(previous.getSequence() + 1, createImage());
+        monitor.recordStreamStart(stream);
         stream.inheritCommands(previous);
     }
 

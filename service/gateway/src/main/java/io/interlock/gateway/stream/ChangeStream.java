@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,34 @@ public final class ChangeStream {
                             isInBacklog ? position : null),
                     value);
         }
+    }
+
+    /**
+     * Starts this private stream with the positions that the ended stream {@code previous} could not report, as a backlog.
+     * Both must have the same points.
+     */
+    public void inheritPositions(ChangeStream previous) {
+        for (PointChange change : previous.listUnreportedChanges()) {
+            Stream.of(
+                            change.backlogPosition(),
+                            change.passedPosition(),
+                            change.value().findPosition())
+                    .filter(Objects::nonNull)
+                    .forEach(position -> appendInheritedPosition(change.point(), position));
+        }
+    }
+
+    private synchronized void appendInheritedPosition(String point, Position position) {
+        addChange(new PointChange(++sequence, point, PointValue.BAD_QUALITY, null, position), PointValue.BAD_QUALITY);
+    }
+
+    private synchronized List<PointChange> listUnreportedChanges() {
+        List<PointChange> changes = new ArrayList<>();
+        if (!isActivated && initialValues != null) {
+            initialValues.forEach((point, value) -> changes.add(new PointChange(nextFromSequence, point, value)));
+            changes.addAll(unsentChanges);
+        }
+        return changes;
     }
 
     private void addChange(PointChange change, PointValue previous) {

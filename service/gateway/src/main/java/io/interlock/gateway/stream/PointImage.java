@@ -110,11 +110,7 @@ public final class PointImage {
         if (!isInCatalog[index] || value == getValue(index)) {
             return null;
         }
-        return switch (value) {
-            case OPEN -> Position.OPEN;
-            case CLOSED -> Position.CLOSED;
-            default -> null;
-        };
+        return value.findPosition();
     }
 
     PointValue getValue(int index) {

@@ -1,5 +1,8 @@
 package io.interlock.core.api.telemetry;
 
+import io.interlock.core.model.Position;
+import org.jspecify.annotations.Nullable;
+
 /** A reported position of a switch or voltage class of a sensor. {@link #BAD_QUALITY} applies to both. */
 public enum PointValue {
     OPEN,
@@ -10,5 +13,14 @@ public enum PointValue {
     LIVE,
     DEAD,
     /** An event contradicts the last interrogation of a switch or sensor, and the next one has yet to settle it. */
-    UNCONFIRMED
+    UNCONFIRMED;
+
+    /** Returns null unless this is an end position of a switch. */
+    public @Nullable Position findPosition() {
+        return switch (this) {
+            case OPEN -> Position.OPEN;
+            case CLOSED -> Position.CLOSED;
+            default -> null;
+        };
+    }
 }
