@@ -52,6 +52,18 @@ class DegradedReplicaTest {
     }
 
     @Test
+    void refusesATransferToASlowDiskThatHasCaughtUpBetweenEntries() {
+        cluster.loadBatchSize = 0;
+        cluster.runForMs(100);
+        cluster.getDisk("r3").setMaxLatencyNs(400 * SimulatedLogCluster.MILLISECOND_NS);
+        leader.appendEntry(40);
+        cluster.runForMs(500);
+
+        assertThat(cluster.awaitFailure(leader.log.transferLeadershipTo("r3")))
+                .hasMessageContaining("is not a ready voter");
+    }
+
+    @Test
     void commitsALargeEntryOnLinksOf20MegabitsWithoutAnElection() {
         long term = leader.leaderTerm;
         cluster.world.setBandwidth(20_000_000);

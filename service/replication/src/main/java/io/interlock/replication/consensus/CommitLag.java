@@ -9,7 +9,7 @@ final class CommitLag {
     void onTick(long acceptedIndex, long commitIndex) {
         if (acceptedIndex < awaitedIndex) {
             waitTicks++;
-        } else {
+        } else if (commitIndex > awaitedIndex) {
             previousWaitTicks = waitTicks;
             waitTicks = 0;
             awaitedIndex = commitIndex;
