@@ -14,4 +14,7 @@ period.
 **Test.** `DegradedReplicaTest.refusesATransferToASlowDiskWithoutHoldingAppends`, which failed before. No test isolates the kept
 period.
 
-**Rerun.** RERUN6
+**Rerun.** The script held in 3 of 3 runs of 16 handovers. The control held, before the correction below.
+
+**Failed attempt.** The first version forgot the lag once the disk had caught up between two entries, and 4 of 64 handovers took about
+2.2 s. `refusesATransferToASlowDiskThatHasCaughtUpBetweenEntries` covers that.
