@@ -1,0 +1,14 @@
+# Repeated events were journaled as a trip
+
+Found by the model-run test of the field. After a rolling restart of the gateways, a commanded opening was recorded again without a command.
+
+**Cause.** The initial backlog counted as ended after a fixed 2 s.
+
+**Fix.** It lasts until a poll finds the connection idle, or for 60 s. Its events are matched with the movements that were logged while that
+gateway was away.
+
+**Cost.** For those 60 s, on a connection that is never idle, an earlier movement that the RTU does not repeat can explain a real trip and
+reclose that no poll sees.
+
+**Tests.** `Iec104BacklogTest.endsABacklogOnlyOnceTheStationIsIdle` and `StreamMergerTest.recordsOnlyThePartOfABacklogThatTheLogLacks`. The
+script and its control hold: 0 of 5.

@@ -1,0 +1,17 @@
+# Trips in a backlog, or after a lost event, were not journaled (known bug 31)
+
+Found by the model-run review of the project's records. A trip and reclose between polls had no record for 2 s after a backlog began, or for
+15 s after a lost event.
+
+**Cause.** The gateway cannot tell a new movement from a repeated or overtaken one, and dropped both.
+
+**Fix.** Backlog events reach the leader as `backlogPosition`, and it records those that no logged movement explains. An idle connection
+(`IdleDetector`) ends the wait for a lost event after 2 s.
+
+This is a partial fix. In those 2 s, or for 15 s on a connection that is never idle, the events of a trip and reclose equal a refresh
+followed by the overtaken event, and stay unrecorded. Counting every such event gave false movements (see [unconfirmed
+events](unconfirmed-events.md)). The rate limit of archived movements is unchanged.
+
+**Cost.** Level 4 adds `PointChange.backlogPosition` to the gateway protocol.
+
+**Tests.** `Iec104BacklogTest` and `StreamMergerTest`. The bug has no script.
