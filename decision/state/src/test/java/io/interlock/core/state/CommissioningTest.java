@@ -179,6 +179,29 @@ class CommissioningTest {
     }
 
     @Test
+    void doesNotVerifyARowByItsSynchronizeAddress() {
+        declareSetup("g1", true, true);
+        relayAcceptedOpening("spare", true);
+
+        interlock.changePoint("spare", PointValue.OPEN);
+
+        assertThat(listVerifiedPoints()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false", "10100, true"})
+    void suspectsAnArrivalAfterTheFailureOnlyOfACommandThatMayHaveStarted(long failureDelayMs, boolean isSuspected) {
+        declareSetup("g1", false, false);
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.advanceTime(failureDelayMs);
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
+
+        interlock.changePoint("Q9", PointValue.OPEN);
+
+        assertThat(isRefusedAsUnverified("spare")).isEqualTo(isSuspected);
+    }
+
+    @Test
     void refusesEveryDispatchInShadowMode() {
         declareSetup("g1", false, true);
 
@@ -248,9 +271,13 @@ class CommissioningTest {
 
     private void relayOpening(String device) {
         declareSetup("g1", true, true);
-        interlock
-                .getDecider()
-                .decideReport(new EntryContent.Relay("g1", new RelayedCommand(STATION, device, Action.OPEN, false)));
+        relayAcceptedOpening(device, false);
+    }
+
+    private void relayAcceptedOpening(String device, boolean isAtSynchronizeAddress) {
+        Stream.of(null, RelayedCommand.Response.ACCEPTED)
+                .map(response -> new RelayedCommand(STATION, device, Action.OPEN, isAtSynchronizeAddress, response))
+                .forEach(command -> interlock.getDecider().decideReport(new EntryContent.Relay("g1", command)));
     }
 
     private void verifyStation() {

@@ -70,7 +70,10 @@ public final class ProxyClient implements LeaderChannel.Listener {
 
     /** Reports an execute that was relayed in shadow mode. Thread-safe. */
     void reportRelayedCommand(RelayedCommand command) {
-        leader.getLoop().execute(() -> leader.sendToLeader(new GatewayToReplica.RelayReport(command)));
+        GatewayToReplica message = command.response() == null
+                ? new GatewayToReplica.RelayReport(command)
+                : new GatewayToReplica.RelayResponse(command);
+        leader.getLoop().execute(() -> leader.sendToLeader(message));
     }
 
     @Override

@@ -63,7 +63,11 @@ public final class ScadaProxy implements ConnectionListener {
             ProxyMetrics metrics,
             CommandAddresses addresses,
             LinkParameters linkParameters,
-            Supplier<String> requestIdGenerator) {}
+            Supplier<String> requestIdGenerator) {
+        RelayReporter createRelayReporter() {
+            return new RelayReporter(addresses, client);
+        }
+    }
 
     /** What the proxies of one gateway share. All components are thread-safe. */
     public record Environment(
@@ -121,8 +125,11 @@ public final class ScadaProxy implements ConnectionListener {
         RawAsdu asdu = new RawAsdu(bytes);
         if (isOwnResponse) {
             sessions.forEach(session -> session.getLink().sendUnsentValues(asdu));
-        } else if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
-            publishEvent(asdu);
+        } else {
+            context.createRelayReporter().reportResponse(asdu);
+            if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
+                publishEvent(asdu);
+            }
         }
         currentRelay.sendDueRequests();
     }

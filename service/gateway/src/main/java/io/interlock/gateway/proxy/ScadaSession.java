@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.OperatingTimes;
-import io.interlock.core.api.telemetry.RelayedCommand;
-import io.interlock.core.model.Action;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.proxy.RawAsdu.Category;
@@ -165,27 +163,10 @@ final class ScadaSession {
 
     private boolean relayRequest(RawAsdu request, long arrivalMs) {
         return relay.addRequest(
-                link, request, arrivalMs + OperatingTimes.DELIVERY_WINDOW_MS, () -> reportIfExecute(request));
-    }
-
-    private void reportIfExecute(RawAsdu relayed) {
-        boolean isExecute = relayed.getCategory() == Category.SWITCH_COMMAND
-                && relayed.getCause() == Cause.ACTIVATION
-                && relayed.hasSingleObject()
-                && !relayed.isTest()
-                && !relayed.isSelect();
-        CommandAddresses.Target target = isExecute ? proxy.addresses().findTarget(relayed) : null;
-        if (target != null && target.isSwitch()) {
-            Action action = target.decodeAction(relayed);
-            if (action != null) {
-                proxy.client()
-                        .reportRelayedCommand(new RelayedCommand(
-                                target.station().station(),
-                                target.point().point(),
-                                action,
-                                target.isSynchronizeAddress()));
-            }
-        }
+                link,
+                request,
+                arrivalMs + OperatingTimes.DELIVERY_WINDOW_MS,
+                () -> proxy.createRelayReporter().reportRequest(request));
     }
 
     private static @Nullable RawAsdu rejectUnless(boolean isAccepted, RawAsdu request) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.ProxyRelease.class, name = "proxyRelease"),
     @JsonSubTypes.Type(value = GatewayToReplica.AlarmReport.class, name = "alarmReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.SetupReport.class, name = "setupReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.RelayResponse.class, name = "relayResponse"),
     @JsonSubTypes.Type(value = GatewayToReplica.RelayReport.class, name = "relayReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.LinkProblemReport.class, name = "linkProblemReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.UnconfirmedEventReport.class, name = "unconfirmedEventReport"),
@@ -67,6 +68,10 @@ public sealed interface GatewayToReplica {
     /** Precedes the telemetry that {@code command} causes. It is sent at most once. */
     @SinceLevel(2)
     record RelayReport(RelayedCommand command) implements GatewayToReplica {}
+
+    /** The station has responded to a relayed command. */
+    @SinceLevel(4)
+    record RelayResponse(RelayedCommand command) implements GatewayToReplica {}
 
     /**
      * Telemetry, to be applied in order: {@code reports}, then {@code links}. A gateway has a bounded number of

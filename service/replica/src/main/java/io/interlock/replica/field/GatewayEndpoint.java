@@ -220,6 +220,8 @@ public final class GatewayEndpoint {
                 CommissioningReports.submitSetups(leader.sequencer(), gateway, report);
             case GatewayToReplica.RelayReport report ->
                 CommissioningReports.submitRelay(leader.sequencer(), gateway, report.command());
+            case GatewayToReplica.RelayResponse report ->
+                CommissioningReports.submitRelay(leader.sequencer(), gateway, report.command());
             case GatewayToReplica.ConnectionReport report ->
                 leader.activeGateways().applyReport(gateway, report);
             case GatewayToReplica.ProxyRequest request -> leader.proxyRequests().submitRequest(session, request);

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class AddressMonitor {
 
     /** Below this format level any travel counts as a wrong movement, and a suspicion is withdrawn only until its deadline. */
     private static final int ARRIVAL_FORMAT_LEVEL = 3;
+
+    /** From this format level on, only an accepted command verifies, and a failed one is watched to the end of its window. */
+    private static final int RESPONSE_FORMAT_LEVEL = 4;
 
     private final Supervision supervision;
     private final NetworkTables tables;
@@ -65,14 +69,37 @@ final class AddressMonitor {
                             permit.synchronize(),
                             false,
                             false,
-                            computeDeadlineMs(permit.synchronize())));
-        } else if (permit.state() == PermitState.FAILED || permit.state() == PermitState.COMPLETED) {
+                            computeDeadlineMs(permit.synchronize()),
+                            false));
+        } else if ((permit.state() == PermitState.FAILED && !mayHaveStartedAnotherDrive(permit))
+                || permit.state() == PermitState.COMPLETED) {
             // A movement in the same entry is still compared with the command.
             settledDevices.add(permit.device());
         }
     }
 
+    /** A command that the station may have begun fails only after its own switch's operating time. Another drive can be slower. */
+    private boolean mayHaveStartedAnotherDrive(Permit failed) {
+        return tracksResponses()
+                && getCommands(failed.station()).stream()
+                        .filter(command -> command.device().equals(failed.device()))
+                        .anyMatch(command ->
+                                transaction.getLogTimeMs() - getStartMs(command) >= computeOperatingTimeMs(command));
+    }
+
     void trackRelay(RelayedCommand relayed) {
+        Optional<AwaitedCommand> previous = getCommands(relayed.station()).stream()
+                .filter(other -> other.relayed()
+                        && other.device().equals(relayed.device())
+                        && other.action() == relayed.action()
+                        && other.synchronize() == relayed.synchronize())
+                .findFirst();
+        RelayedCommand.Response response = relayed.response();
+        if (response != null) {
+            previous.ifPresent(
+                    command -> replaceCommand(command.station(), command.device(), command.applyResponse(response)));
+            return;
+        }
         // If the rows of two such commands were swapped, each switch would move as the other one's command says.
         boolean isAmbiguous = getCommands(relayed.station()).stream()
                 .anyMatch(other -> other.action() == relayed.action()
@@ -90,8 +117,13 @@ final class AddressMonitor {
                         relayed.action(),
                         relayed.synchronize(),
                         true,
-                        !isAmbiguous,
-                        computeDeadlineMs(relayed.synchronize())));
+                        // The synchronize address says nothing about the command address.
+                        !isAmbiguous && !(tracksResponses() && relayed.synchronize()),
+                        computeDeadlineMs(relayed.synchronize()),
+                        // A station rejects the repetition of a command that it still executes.
+                        tracksResponses()
+                                && previous.map(AwaitedCommand::awaitsConfirmation)
+                                        .orElse(true)));
     }
 
     /** Handles a report that the position of {@code device} is unknown. */
@@ -152,7 +184,9 @@ final class AddressMonitor {
             String station =
                     model.getSwitch(model.getPoints().requireIndex(device)).station();
             if (getCommands(station).stream()
-                            .anyMatch(command -> command.device().equals(device) && command.canVerify())
+                            .anyMatch(command -> command.device().equals(device)
+                                    && command.canVerify()
+                                    && !command.awaitsConfirmation())
                     && !supervision
                             .getCommissioning(station, tables)
                             .getVerification(device)
@@ -173,7 +207,7 @@ final class AddressMonitor {
         // A command causes one movement. A contact that returns to the same position without a new one is chattering.
         boolean isChattering = departureMs != Long.MIN_VALUE;
         for (AwaitedCommand command : getCommands(device.station())) {
-            long startMs = command.deadlineMs() - getMovementTimeoutMs(command.synchronize());
+            long startMs = getStartMs(command);
             if (command.action() == arrival.action() && departureMs <= startMs) {
                 isChattering = false;
                 if (!arrival.mayBeOutdated()
@@ -211,7 +245,20 @@ final class AddressMonitor {
         int device = model.getPoints().requireIndex(command.device());
         return OperatingTimes.DELIVERY_WINDOW_MS
                 + tables.stations().getStream(model.getPointStation(device)).maxCommandDelayMs()
-                + OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), command.synchronize());
+                + computeOperatingTimeMs(command);
+    }
+
+    private long computeOperatingTimeMs(AwaitedCommand command) {
+        return OperatingTimes.computeOperatingTimeMs(
+                model.getSwitchKind(model.getPoints().requireIndex(command.device())), command.synchronize());
+    }
+
+    private static long getStartMs(AwaitedCommand command) {
+        return command.deadlineMs() - getMovementTimeoutMs(command.synchronize());
+    }
+
+    private boolean tracksResponses() {
+        return transaction.getFormatLevel() >= RESPONSE_FORMAT_LEVEL;
     }
 
     private boolean countsOnlyArrivals() {
