@@ -6,6 +6,7 @@ import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Position;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.InformationObject;
@@ -104,6 +105,17 @@ class Iec104BacklogTest extends AbstractIec104Test {
         runForMs(650);
 
         assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN);
+    }
+
+    @Test
+    void reportsAMovementDirectlyAfterALostEvent() {
+        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
+        runForMs(1_000);
+        sendPositions(InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
+        runForMs(650);
+
+        KnownBugs.expectFailure(
+                "known bug 31", () -> assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN));
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -150,6 +151,16 @@ class StreamMergerTest {
         pollStation(5_000, first, second);
 
         assertThat(listMovements()).hasSize(4);
+    }
+
+    @Test
+    void recordsATripOfTheStandbyIfTheLeaderChangesBeforeTheTakeover() {
+        second.addReclosedTrip(false).sendChanges();
+        interlock.startTerm(0);
+        second.takeOver();
+        List<Action> movements = listMovements();
+
+        KnownBugs.expectFailure("history-2", () -> assertThat(movements).containsExactly(Action.OPEN, Action.CLOSE));
     }
 
     @Test
