@@ -15,3 +15,7 @@ events](unconfirmed-events.md)). The rate limit of archived movements is unchang
 **Cost.** Level 4 adds `PointChange.backlogPosition` to the gateway protocol.
 
 **Tests.** `Iec104BacklogTest` and `StreamMergerTest`. The bug has no script.
+
+**Failed attempt.** Forgetting all overtaken events on an idle connection recorded a false trip for an RTU that holds its events back
+(`ProxyTransparencyTest.eventsThatAReplyHasOvertakenRaiseNoTrip`). The wait now ends only at an event that cannot be the overtaken one.
+After an even number of lost events of one switch, it therefore still lasts 15 s.

@@ -23,6 +23,7 @@ final class MovementFilter {
     private int overtakenCount;
 
     private long lastOvertakeNs;
+    private boolean areEventsOverdue;
 
     /** Records a value that a reply has established. */
     void recordReply(int rawValue, long nowNs) {
@@ -32,6 +33,7 @@ final class MovementFilter {
         if (updatePosition(rawValue) && hasReply) {
             overtakenCount = countOvertakenMovements(nowNs) + 1;
             lastOvertakeNs = nowNs;
+            areEventsOverdue = false;
         }
         hasReply = true;
     }
@@ -48,14 +50,19 @@ final class MovementFilter {
         boolean wasClosedInEvents = isClosed == (overtakenCount % 2 == 0);
         if (wasClosedInEvents != (rawValue == SWITCH_STATE_CLOSED_VALUE)) {
             overtakenCount--;
+            areEventsOverdue = false;
+        } else if (areEventsOverdue && wasClosedInEvents != isClosed) {
+            // The overtaken event would have the other position, so it is lost.
+            overtakenCount = 0;
+            return updatePosition(rawValue);
         }
         return false;
     }
 
-    /** Records that the station had no queued event at {@code timeNs}, so that the overtaken ones are lost. */
+    /** Records that the station was idle at {@code timeNs}, so that the overtaken events may be lost. */
     void recordEmptyQueue(long timeNs) {
         if (timeNs - lastOvertakeNs >= MAX_QUEUING_DELAY_NS) {
-            overtakenCount = 0;
+            areEventsOverdue = true;
         }
     }
 
