@@ -71,6 +71,7 @@ record RecordedRun(
             if (localCluster == null && Files.exists(directory.getExternalFaultFile())) {
                 recordExternalFaults(recorder);
             }
+            downloadMovements(client);
             for (String replica : client.listReplicas()) {
                 client.downloadFile(replica, "/v1/decision-export", directory.getExportFile(replica));
             }
@@ -81,6 +82,21 @@ record RecordedRun(
                         .map(localCluster::auditReplica)
                         .forEach(recorder::addObservation);
             }
+        }
+    }
+
+    private void downloadMovements(ServiceClient client) throws IOException {
+        String cursor = "";
+        for (int pageIndex = 0; pageIndex == 0 || !cursor.isEmpty(); pageIndex++) {
+            Path file = directory.getMovementFile(pageIndex);
+            Files.createDirectories(file.getParent());
+            client.downloadFile(
+                    client.listReplicas().getFirst(),
+                    "/v1/movements?limit=1000" + (cursor.isEmpty() ? "" : "&cursor=" + cursor),
+                    file);
+            cursor = Files.exists(file)
+                    ? JsonFiles.readObject(file).path("nextCursor").asText("")
+                    : "";
         }
     }
 

@@ -58,7 +58,7 @@ record ExecutionCheck(RunHistory run, Report report) {
                         !harmedOperationIds.contains(accident.path("permitId").asText()))
                 .forEach(accident -> report.addCase(Promise.NO_ACCIDENTS, false, accident::toString));
         if (run.storm() != null || !harmedOperationIds.isEmpty()) {
-            report.addNote("Movements that a trip made unsafe, at most 2 s before their dispatch or later: "
+            report.addNote("Movements that a trip made unsafe which was not reported before their dispatch: "
                     + harmedOperationIds.size());
         }
     }
@@ -96,9 +96,7 @@ record ExecutionCheck(RunHistory run, Report report) {
     /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */
     private boolean checkTrueState(FieldHistory.Movement movement, long timeNs, @Nullable TimedDecision dispatch) {
         boolean isSynchronized = dispatch != null && dispatch.decision().isSynchronized();
-        long unknownTripsStartNs =
-                dispatch == null ? Long.MAX_VALUE : dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
-        SwitchingRules rules = createRules(movement, timeNs, unknownTripsStartNs);
+        SwitchingRules rules = createRules(movement, timeNs, dispatch);
         Optional<String> rule = rules.findLockedViolation(isSynchronized);
         report.addCase(Promise.NO_ACCIDENTS, rule.isEmpty(), () -> movement + " violates " + rule.orElseThrow());
         // A hold prevents an opening only on known readings.
@@ -109,18 +107,31 @@ record ExecutionCheck(RunHistory run, Report report) {
                         && !run.tags().isDeviceTagged(movement.device(), timeNs, timeNs),
                 () -> movement + " " + rules.findTagViolation().orElse("moves a tagged device"));
         return rule.isEmpty()
-                && createRules(movement, timeNs, Long.MAX_VALUE)
+                && createRules(movement, timeNs, null)
                         .findLockedViolation(isSynchronized)
                         .isPresent();
     }
 
+    /** Returns whether {@code point} has its position at {@code timeNs} from a trip that {@code dispatch} could not know. */
+    private boolean hasUnreportedTrip(Grid.Point point, TimedDecision dispatch, long timeNs) {
+        return run.field()
+                .findLastTripTimeNs(point, timeNs)
+                .filter(tripNs -> tripNs >= dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS)
+                .filter(tripNs -> tripNs >= dispatch.earliestNs()
+                        || run.movements()
+                                        .getRecordedPosition(
+                                                point, dispatch.decision().version())
+                                != run.field().getTrueValue(point, timeNs))
+                .isPresent();
+    }
+
     /** At the end of a movement the sensors already show its effect, so only the contacts are used. */
-    private SwitchingRules createRules(FieldHistory.Movement movement, long timeNs, long unknownTripsStartNs) {
+    private SwitchingRules createRules(FieldHistory.Movement movement, long timeNs, @Nullable TimedDecision dispatch) {
         Function<Grid.Point, Value> values = point -> {
             if (point.kind() == Grid.Kind.SENSOR) {
                 return Value.OFF;
             }
-            return run.mayTrip(point) && run.field().hasTripped(point, unknownTripsStartNs, timeNs)
+            return dispatch != null && run.mayTrip(point) && hasUnreportedTrip(point, dispatch, timeNs)
                     ? Value.UNKNOWN
                     : run.field().getTrueValue(point, timeNs);
         };

@@ -199,6 +199,32 @@ final class FieldHistory {
         return acceptTimesNs.containsKey(permitId);
     }
 
+    Optional<Long> findAcceptTimeNs(String permitId) {
+        return Optional.ofNullable(acceptTimesNs.get(permitId));
+    }
+
+    /** Returns the times at which the contact of {@code device} opened or closed, oldest first. */
+    List<Long> listContactChangeTimesNs(Grid.Point device) {
+        return getSamples(device).keySet().stream()
+                .filter(timeNs -> getTrueValue(device, timeNs - 1) != getTrueValue(device, timeNs))
+                .toList();
+    }
+
+    /** Returns how long a position must last at the fresh {@code station} until the service reads it. */
+    long getMaxReportDelayNs(String station) {
+        return cachingStations.contains(station)
+                        || cachedReplyStations.contains(station)
+                        || batchedReplyStations.contains(station)
+                ? MAX_REPORT_DELAY_NS
+                : MAX_READING_AGE_NS;
+    }
+
+    /** Returns the time of the trip or reclose up to {@code timeNs} that left {@code point} in its position at that time. */
+    Optional<Long> findLastTripTimeNs(Grid.Point point, long timeNs) {
+        return Optional.ofNullable(getTripTimesNs(point).floor(timeNs))
+                .filter(tripNs -> getTrueValue(point, tripNs) == getTrueValue(point, timeNs));
+    }
+
     /** Returns the time at which the command of {@code permitId} reached its end position. */
     Optional<Long> findEndTimeNs(String permitId) {
         return Optional.ofNullable(endTimesNs.get(permitId));

@@ -24,6 +24,7 @@ public enum Promise {
     TAG_LOCATION,
     ORDER_RECORDS,
     ORDER_STOPS,
+    TRIP_RECORDS,
     AUDIT,
     NO_CRASH,
     ANSWER_TIME,

@@ -20,6 +20,7 @@ public final class RecordChecker {
         new OrderRecordCheck(run.clients(), report).checkOrders();
         new OrderStopCheck(run, report).checkSteps();
         new ExecutionCheck(run, report).checkMovements();
+        new TripRecordCheck(run, report).checkTrips();
         new ScadaCheck(run, report).checkCommands();
         new AvailabilityCheck(run, report).checkAvailability();
         new AnswerTimeCheck(run.clients(), report).checkAnswerTimes();

@@ -18,6 +18,7 @@ record RunHistory(
         FreshnessProofs proofs,
         TagHistory tags,
         ServiceHistory service,
+        MovementHistory movements,
         RecordedObservation.@Nullable Storm storm,
         Set<String> trippedDevices,
         Map<String, PermitHistory> permits) {
@@ -42,6 +43,7 @@ record RunHistory(
                 proofs,
                 new TagHistory(clients, grid),
                 new ServiceHistory(clients),
+                new MovementHistory(directory),
                 clients.listObservations(RecordedObservation.Storm.class).stream()
                         .findFirst()
                         .orElse(null),

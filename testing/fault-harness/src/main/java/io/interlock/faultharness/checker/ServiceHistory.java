@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What the service said of itself over time: when it had a leader, and which stations it counted as fresh. */
 final class ServiceHistory {
@@ -62,6 +63,12 @@ final class ServiceHistory {
         return station -> areSamplesValid
                 && !before.getValue().lateStations().contains(station)
                 && !after.getValue().lateStations().contains(station);
+    }
+
+    /** Returns the samples that were sent between the two times and found {@code station} fresh, oldest first. */
+    Stream<RecordedObservation.LinkSample> listFreshSamples(String station, long startNs, long endNs) {
+        return samplesBySendTime.subMap(startNs, endNs).values().stream()
+                .filter(sample -> !sample.lateStations().contains(station));
     }
 
     List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {

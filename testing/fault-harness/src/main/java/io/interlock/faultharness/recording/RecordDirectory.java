@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The files that the checker reads: the observations, the model, and each replica's export of its decisions. */
+/** The files that the checker reads: the observations, the model, the movements, and each replica's export of its decisions. */
 public record RecordDirectory(Path root) {
     public Path getObservationFile() {
         return root.resolve("observations.jsonl");
@@ -29,6 +29,11 @@ public record RecordDirectory(Path root) {
 
     public Path getExportFile(String replica) {
         return getExportDirectory().resolve(replica + ".jsonl");
+    }
+
+    /** Returns the file with one reply of {@code GET /v1/movements}. */
+    public Path getMovementFile(int pageIndex) {
+        return root.resolve("movements").resolve(pageIndex + ".json");
     }
 
     public void readObservations(Consumer<RecordedObservation> consumer) {

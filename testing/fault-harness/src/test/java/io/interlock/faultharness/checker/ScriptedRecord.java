@@ -54,6 +54,7 @@ final class ScriptedRecord {
     private final List<RecordedObservation> observations = new ArrayList<>();
     private final List<JsonNode> fieldEvents = new ArrayList<>();
     private final List<JsonNode> export = new ArrayList<>();
+    private final List<JsonNode> movements = new ArrayList<>();
     private int version;
     private final ObjectNode simulatorConfiguration = JsonFiles.createObject();
 
@@ -118,6 +119,16 @@ final class ScriptedRecord {
     void finishClosing(double time, String operationId, String device) {
         reportPosition(time, device, "CLOSED");
         addFieldEvent(time, "commandExecuted").put("permitId", operationId).put("device", device);
+    }
+
+    /** Adds a movement to the service's record, with the next version. A null {@code permitId} makes it uncommanded. */
+    void recordMovement(String device, String action, String permitId) {
+        movements.addFirst(JsonFiles.createObject()
+                .put("networkVersion", ++version)
+                .put("device", device)
+                .put("action", action)
+                .put("cause", permitId == null ? "UNCOMMANDED" : "PERMIT")
+                .put("permitId", permitId));
     }
 
     void reportAccident(double time, String operationId) {
@@ -288,6 +299,12 @@ final class ScriptedRecord {
         Files.write(
                 directory.getExportFile("r1"),
                 export.stream().map(JsonNode::toString).toList());
+        if (!movements.isEmpty()) {
+            ObjectNode page = JsonFiles.createObject();
+            page.putArray("movements").addAll(movements);
+            Files.createDirectories(directory.getMovementFile(0).getParent());
+            Files.writeString(directory.getMovementFile(0), page.toString());
+        }
         return RecordChecker.checkRecord(directory);
     }
 }
