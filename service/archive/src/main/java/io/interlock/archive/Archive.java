@@ -248,6 +248,23 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         return new ChangePage(changes, null);
     }
 
+    /** Returns the first movement of the device of the ended {@code permit} to its target, between its issue and its end. */
+    public @Nullable Movement findMovementDuring(Permit permit) {
+        String cursor = (Objects.requireNonNull(findLastChange(permit.id())).networkVersion() + 1) + "-0";
+        Movement first = null;
+        while (cursor != null) {
+            MovementPage page = searchMovements(new SwitchEventQuery(null, permit.device(), 1, cursor), null);
+            for (Movement movement : page.movements()) {
+                if (movement.networkVersion() <= permit.networkVersion()) {
+                    return first;
+                }
+                first = movement.action() == permit.action() ? movement : first;
+            }
+            cursor = page.nextCursor();
+        }
+        return first;
+    }
+
     /** A null {@code cause} matches all. */
     public MovementPage searchMovements(SwitchEventQuery query, Movement.@Nullable Cause cause) {
         return searchMovements(query, cause, null);

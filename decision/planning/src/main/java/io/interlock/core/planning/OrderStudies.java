@@ -1,5 +1,6 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
@@ -14,6 +15,7 @@ import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleReport;
 import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.OrderDecider;
 import io.interlock.core.state.order.OrderRules;
@@ -51,13 +53,23 @@ public final class OrderStudies {
                 ? order.steps()
                 : order.steps().stream()
                         .filter(step -> step.completion() == null
-                                ? step.permitId() != null
+                                ? mayStillMove(state, step)
                                 : step.completion().moved())
                         .toList();
         if (steps.isEmpty()) {
             throw RejectedException.createConflict("Order " + order.id() + " has moved no device");
         }
         return ScheduleReverser.reverseSchedule(state, Schedule.of(steps));
+    }
+
+    /** The order was read before {@code state}, so the command of a pending step may have moved its device since. */
+    private static boolean mayStillMove(InterlockState state, OrderStep step) {
+        String permitId = step.permitId();
+        int device = state.getModel().getPoints().findIndex(step.device());
+        Movement last = device == IdIndex.ABSENT ? null : state.findLastMovement(device);
+        return permitId != null
+                && (state.findOutstandingPermit(permitId) != null
+                        || (last != null && permitId.equals(last.permitId())));
     }
 
     /** Refuses the interrupted step, so that a client which reads only the report stops too. */

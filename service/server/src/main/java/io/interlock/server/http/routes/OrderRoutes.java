@@ -5,6 +5,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
 import io.interlock.archive.Archive;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
@@ -140,17 +141,24 @@ final class OrderRoutes {
         return order.withSteps(steps, completedCount);
     }
 
-    /** A command that was in the field when its order was cancelled still moves its device. */
+    /** A command that was in the field when its order was cancelled can still move its device. */
     private static OrderStep addLateCompletion(Archive archive, OrderStep step) {
         Permit permit =
                 step.completion() != null || step.permitId() == null ? null : archive.findEndedPermit(step.permitId());
-        if (permit == null || permit.state() != PermitState.COMPLETED) {
+        if (permit == null || permit.state() == PermitState.FAILED) {
+            return step;
+        }
+        Movement movement = archive.findMovementDuring(permit);
+        if (movement != null) {
+            return step.withCompletion(new OrderStep.Completion(movement.wallTimeMs(), true, movement.user(), false));
+        }
+        if (permit.state() != PermitState.COMPLETED) {
             return step;
         }
         long wallTimeMs = Objects.requireNonNull(archive.findLastChange(permit.id()))
                 .decodeEntry()
                 .wallTimeMs();
-        return step.withCompletion(new OrderStep.Completion(wallTimeMs, true, permit.holder(), false));
+        return step.withCompletion(new OrderStep.Completion(wallTimeMs, false, null, false));
     }
 
     private CompletableFuture<Content> checkOrder(Exchange exchange) {
