@@ -2,6 +2,7 @@ package io.interlock.core.planning;
 
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.Tag;
 import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
@@ -21,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * A plan under construction. A step is added only if the checker permits it after all earlier steps, or refuses it only
- * by rules that the plan may override, so the planning heuristics cannot break a locked rule. A method that returns
+ * by rules that the plan may override, so the planning heuristics cannot break a locked rule. Nor does a step
+ * energize a circuit that needs a release, or remove an earth from a tagged section. A method that returns
  * false has recorded the obstacle.
  */
 public final class PlanBuilder {
@@ -110,6 +112,17 @@ public final class PlanBuilder {
         if (!graph.isOpen(command.device()) && !graph.isClosed(command.device())) {
             return reportObstacle("The position of " + getModel().describePoint(command.device())
                     + " is uncertain, so its opening could not be confirmed.");
+        }
+        String closeObstacle = study.findCloseObstacle(command);
+        if (closeObstacle != null) {
+            return reportObstacle(closeObstacle);
+        }
+        if (!command.isClose() && graph.isEarthingSwitch(command.device())) {
+            List<Tag> tags = restrictions.getSectionTags(getModel().getNode1(command.device()));
+            if (!tags.isEmpty()) {
+                String message = restrictions.createTagNote(tags.getFirst()).message();
+                return reportObstacle(new Obstacle(message, List.of(Reason.of(ReasonCode.TAGGED, message))));
+            }
         }
         applyStep(command, refusals);
         return true;

@@ -1,5 +1,9 @@
 package io.interlock.core.planning;
 
+import static io.interlock.core.api.TagKind.DO_NOT_OPERATE;
+import static io.interlock.core.api.TagKind.PORTABLE_EARTH;
+import static io.interlock.core.kernel.network.Feature.HOLD;
+
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.StationLink;
@@ -10,6 +14,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.order.OrderRules;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -107,6 +112,11 @@ public final class Restrictions {
     public boolean isTripped(int device) {
         OpenSwitch opening = state.findOpenSwitch(device);
         return opening != null && opening.isUnreleasedTrip();
+    }
+
+    /** Returns whether {@code device} has an unreleased trip or a withdrawal, whatever its present reading. */
+    public boolean isTrippedOrWithdrawn(int device) {
+        return OrderRules.findRestriction(state, device) != null;
     }
 
     /** Returns a predicate for a sentence about the open {@code device}, such as "has tripped". */

@@ -32,12 +32,6 @@ final class ReversalPlanner {
 
     /** Adds the opposite commands in reverse order. A device with a refused command does not move at all, and gets a note. */
     void reverseCommands() {
-        for (Command command : inverseCommands) {
-            String obstacle = plan.getStudy().findCloseObstacle(command);
-            if (obstacle != null) {
-                obstacles.put(command.device(), new PlanBuilder.Obstacle(obstacle, List.of()));
-            }
-        }
         boolean isComplete = false;
         while (!isComplete) {
             // Each failure excludes a further device. A schedule that is too long to minimize is reversed as it is.

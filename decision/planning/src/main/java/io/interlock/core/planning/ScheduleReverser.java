@@ -1,5 +1,6 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.Schedule;
@@ -24,9 +25,15 @@ public final class ScheduleReverser {
         return reversal.getObstacles().stream()
                 .filter(obstacle -> !plan.getUndone().isEmpty())
                 .filter(obstacle -> plan.getStepCount() == 0
-                        || obstacle.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.TAGGED))
+                        || obstacle.reasons().stream().anyMatch(ScheduleReverser::isCausedByTag))
                 .findFirst()
                 .map(obstacle -> assembler.assembleFailure(obstacle, plan.getUndone()))
                 .orElseGet(() -> assembler.assemblePlan(IntSet.of(), device -> true));
+    }
+
+    /** A portable earth refuses a close through an earthing rule. */
+    private static boolean isCausedByTag(Reason reason) {
+        return reason.code() == ReasonCode.TAGGED
+                || reason.path().stream().anyMatch(element -> element.type() == Reason.ElementType.PORTABLE_EARTH);
     }
 }

@@ -1,6 +1,5 @@
 package io.interlock.core.planning;
 
-import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.api.schedule.PlanNote.Kind;
@@ -24,7 +23,7 @@ public final class SideEffects {
     private final GridModel model;
     private final BitSet energizedBefore;
     private final BitSet possiblySuppliedBefore;
-    private final BitSet measuredDeadBefore;
+    private final UncertainSupply uncertainSupply;
 
     /** Records the state of {@code plan} before its first step. */
     public SideEffects(PlanBuilder plan) {
@@ -33,7 +32,7 @@ public final class SideEffects {
         model = plan.getModel();
         energizedBefore = plan.getStudy().copyEnergizedNodes();
         possiblySuppliedBefore = markPossiblySupplied();
-        measuredDeadBefore = graph.markRegion(graph.getSensorNodes(Reading.DEAD), graph::isClosed);
+        uncertainSupply = new UncertainSupply(plan, energizedBefore, possiblySuppliedBefore);
     }
 
     /** Lists all side effects. A change of {@code ownNodes} or of the switches that {@code isOwnSwitch} is the goal. */
@@ -84,6 +83,8 @@ public final class SideEffects {
         IntSet changed = PlannedStep.findChangedDevices(steps);
         Study study = plan.getStudy();
         BitSet possiblySupplied = markPossiblySupplied();
+        UncertainSupply.Losses losses = uncertainSupply.findLosses();
+        PlannedStep.findInterruptedNodes(steps).forEach(losses.temporary()::clear);
         IntPredicate isLost = node -> energizedBefore.get(node) && !study.isEnergized(node);
         IntPredicate mayBeLost =
                 node -> !energizedBefore.get(node) && possiblySuppliedBefore.get(node) && !possiblySupplied.get(node);
@@ -99,9 +100,13 @@ public final class SideEffects {
                 .addLoads(
                         Kind.LOAD_LOST,
                         "Loads that may lose supply, because the plan opens one of their uncertain paths",
-                        markBehindUncertainOpenings().stream()
-                                .filter(mayBeLost.negate())
+                        losses.permanent().stream()
+                                .filter(isLost.or(mayBeLost).negate())
                                 .flatMap(graph::getCustomerLoads))
+                .addLoads(
+                        Kind.LOAD_INTERRUPTED,
+                        "Loads that may lose supply temporarily, because the plan opens one of their uncertain paths",
+                        losses.temporary().stream().filter(mayBeLost.negate()).flatMap(graph::getCustomerLoads))
                 .addLoads(
                         Kind.LOAD_INTERRUPTED,
                         "Loads that lose supply temporarily",
@@ -137,25 +142,7 @@ public final class SideEffects {
                                 steps,
                                 step -> step.overrides().stream()
                                         .anyMatch(reason -> reason.code() == ReasonCode.NETWORK_SPLIT)))
-                .addPoints(
-                        Kind.TRIP_RECLOSED,
-                        "Tripped breakers that close without a release",
-                        findChangedSwitches().filter(graph::isClosed).filter(plan.getRestrictions()::isTripped))
                 .getNotes();
-    }
-
-    /** Marks the nodes without a certain supply, before or after, that may have had one through a switch that ends open. */
-    private BitSet markBehindUncertainOpenings() {
-        IntPredicate isUncertain = node -> possiblySuppliedBefore.get(node)
-                && !measuredDeadBefore.get(node)
-                && !energizedBefore.get(node)
-                && !plan.getStudy().isEnergized(node);
-        return graph.markRegion(
-                findChangedSwitches()
-                        .filter(graph::isOpen)
-                        .flatMap(graph::getTerminals)
-                        .filter(isUncertain),
-                device -> graph.mayConduct(device) && graph.getTerminals(device).allMatch(isUncertain));
     }
 
     private BitSet markPossiblySupplied() {

@@ -224,6 +224,7 @@ public final class InterlockState implements OrderContext {
     }
 
     /** Returns the {@link FormatLevel} of the entries that follow. */
+    @Override
     public int getFormatLevel() {
         return formatLevel;
     }

@@ -7,6 +7,7 @@ import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.User;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.order.OrderTable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,10 @@ final class ReleaseDecider {
             throw RejectedException.createInvalid("The release names %d devices; expected 1 to %d"
                     .formatted(count, Request.ReleaseSwitches.MAX_DEVICE_COUNT));
         }
+        if (request.withdraw() && state.getFormatLevel() < OrderTable.EVENT_LEVEL) {
+            throw RejectedException.createConflict(
+                    "A withdrawal cannot be stored until every replica is upgraded. Place a do-not-operate tag or a hold instead");
+        }
         long seenVersion = Objects.requireNonNullElse(request.networkVersion(), Long.MAX_VALUE);
         GridModel model = state.getModel();
         List<String> accepted = new ArrayList<>();
@@ -36,7 +41,8 @@ final class ReleaseDecider {
                     user, List.of(model.getSwitch(device).station()));
             Movement movement = state.findLastMovement(device);
             boolean isCurrent = state.findOpenSwitch(device) != null
-                    && (movement == null || movement.networkVersion() <= seenVersion);
+                    && (movement == null || movement.networkVersion() <= seenVersion)
+                    && (request.withdraw() || state.getOrders().getMark(id).withdrawalVersion() <= seenVersion);
             (isCurrent ? accepted : skipped).add(id);
         }
         return new SwitchRelease(user.name(), request.withdraw(), List.copyOf(accepted), List.copyOf(skipped));

@@ -182,15 +182,43 @@ class ClientCommandsTest {
         CompletableFuture<String> output = CompletableFuture.supplyAsync(
                 () -> runCommand(0, "schedule run @feeder.csv --override-justification agreed"),
                 Thread.ofPlatform()::start);
-        String override = waitUntil(
-                        () -> cluster.openSession("operator2").listOverrides().join(),
-                        overrides -> !overrides.isEmpty())
-                .getFirst()
-                .id();
+        String override = waitForOverrideRequest("S4.33.F1.Q0");
         assertThat(runCommand(0, "stations show S4")).containsPattern("CLOSED +S4.33.F1.Q0");
         runCommand(0, "override approve " + override + " --user operator2");
         assertThat(output.join())
                 .contains(override, "1. OPEN S4.33.F1.Q0: COMPLETED", "2. CLOSE S4.33.F1.Q0: COMPLETED");
+    }
+
+    @Test
+    void checksAnOrderAgainAfterTheWaitForAnOverride() throws IOException {
+        Files.writeString(directory.resolve("feeders.csv"), "device,action\nS5.33.F1.Q0,open\nS5.33.F2.Q0,open\n");
+        String order = queryJson(0, "/id", "orders create @feeders.csv --title feeders");
+        CompletableFuture<String> output = CompletableFuture.supplyAsync(
+                () -> runCommand(1, "orders run " + order + " --override-justification agreed"),
+                Thread.ofPlatform()::start);
+        String override = waitForOverrideRequest("S5.33.F1.Q0");
+        Session other = cluster.openSession("operator2");
+        String tag = other.addTag(
+                        new Request.AddTag(null, TagKind.DO_NOT_OPERATE, "S5.33.F2.Q0", null, null, "Defective drive"))
+                .join()
+                .id();
+        try {
+            other.approveOverride(override).join();
+            assertThat(output.join()).contains("Defective drive").doesNotContain("COMPLETED");
+        } finally {
+            other.removeTag(tag).join();
+            runCommand(0, "orders cancel " + order);
+        }
+    }
+
+    private String waitForOverrideRequest(String device) {
+        return waitUntil(
+                        () -> cluster.openSession("operator2").listOverrides().join().stream()
+                                .filter(override -> override.device().equals(device))
+                                .toList(),
+                        overrides -> !overrides.isEmpty())
+                .getFirst()
+                .id();
     }
 
     @Test

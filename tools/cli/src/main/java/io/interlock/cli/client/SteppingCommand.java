@@ -6,6 +6,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.schedule.OrderCheck;
 import io.interlock.core.api.schedule.ScheduleReport;
 import io.interlock.core.api.schedule.ScheduleStep;
 import java.util.List;
@@ -50,20 +51,31 @@ abstract class SteppingCommand extends ClientCommand {
         return overrideId;
     }
 
-    /** Dispatches {@code step}, as one of the order {@code orderId} if that is not null, and waits for its result. */
+    /**
+     * Dispatches {@code step}, as one of the order {@code orderId} if that is not null, and waits for its result. After the
+     * wait for an override, it checks the order's remaining steps again.
+     */
     final int runStep(
             Session session, int number, ScheduleStep step, @Nullable String justification, @Nullable String orderId) {
-        Decision firstDecision = submitStep(session, step, null, orderId);
-        Decision decision = justification != null
-                        && firstDecision.permit() == null
-                        && firstDecision.reasons().stream().allMatch(Reason::allowsOverride)
-                ? submitStep(session, step, obtainOverride(session, number, firstDecision, justification), orderId)
-                : firstDecision;
+        Decision decision = submitStep(session, step, null, orderId);
+        if (justification != null
+                && decision.permit() == null
+                && decision.reasons().stream().allMatch(Reason::allowsOverride)) {
+            String overrideId = obtainOverride(session, number, decision, justification);
+            if (orderId != null) {
+                OrderCheck check = session.getOrders().checkOrder(orderId).join();
+                if (!isRunnable(check.report(), justification)) {
+                    return printResult(check, result -> formatReport(result.report(), 0), false);
+                }
+            }
+            decision = submitStep(session, step, overrideId, orderId);
+        }
         if (decision.permit() == null) {
             return printResult(
                     new ExecutedStep(number, decision, null),
                     result -> Stream.concat(
-                            Stream.of("Stopped at step " + number + "."), TextFormats.formatDecision(decision, null)),
+                            Stream.of("Stopped at step " + number + "."),
+                            TextFormats.formatDecision(result.decision(), null)),
                     false);
         }
         Permit permit = session.awaitFieldResult(decision.permit().id()).join();

@@ -55,7 +55,6 @@ final class BusbarTransfer {
         IntSet sections = graph.collectSwitchgear(busbar, graph::isClosedDisconnector);
         for (int coupler : graph.getBoundary(sections)
                 .filter(device -> graph.isLoadBreaking(device) && graph.isOpen(device))
-                .filter(device -> !plan.getRestrictions().isTripped(device))
                 .toArray()) {
             if (plan.tryWithOverrides(
                     Set.of(), () -> plan.moveDevice(coupler, Action.CLOSE) && swapSelectors(selector, alternative))) {

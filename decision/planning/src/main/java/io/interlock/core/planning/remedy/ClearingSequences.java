@@ -168,7 +168,7 @@ final class ClearingSequences {
             }
             boolean isUsable = graph.isClosed(other)
                     || (restrictions.isOperable(other)
-                            && !restrictions.isTripped(other)
+                            && !restrictions.isTrippedOrWithdrawn(other)
                             && graph.getEarthingSwitches(toNode).allMatch(graph::isOpen)
                             && (graph.isLoadBreaking(other) || hasOpenBreakerInSeries(other)));
             return other == device || !isUsable ? RouteSearch.IMPASSABLE : (graph.isClosed(other) ? 0 : 1);

@@ -13,6 +13,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.SafetyChecker;
+import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -30,6 +31,7 @@ public final class Study {
     private final NodeGraph graph;
     private final UndoLog undoLog;
     private final VoltageFollower voltages;
+    private final CircuitSearch circuits;
     private final BitSet movedDevices = new BitSet();
 
     public Study(InterlockState state) {
@@ -39,6 +41,11 @@ public final class Study {
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);
         voltages = new VoltageFollower(graph, undoLog);
+        circuits = new CircuitSearch(topology, voltages.getEnergizedNodes()::get);
+    }
+
+    public CircuitSearch getCircuits() {
+        return circuits;
     }
 
     public NodeGraph getGraph() {
@@ -74,10 +81,10 @@ public final class Study {
         return voltages.followSwitch(command.device());
     }
 
-    /** Returns why no order may carry out {@code command}, or null. A switch that the study has moved may move again. */
+    /** Returns why no plan or order may carry out {@code command}, or null. A switch that the study has moved may move again. */
     public @Nullable String findCloseObstacle(Command command) {
-        return command.isClose() && !hasMoved(command.device())
-                ? OrderRules.findCloseObstacle(state, command.device())
+        return command.isClose()
+                ? OrderRules.findCloseObstacle(state, circuits, command.device(), this::hasMoved)
                 : null;
     }
 

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * switch separates from it.
  */
 public final class Blockers {
-    /** Equipment with more breakers at one end is a busbar, which a trip of one of them does not put in doubt. */
-    private static final int MAX_BREAKERS_AT_CIRCUIT_END = 2;
-
     private final PlanBuilder plan;
     private final NodeGraph graph;
     private final GridModel model;
@@ -51,15 +48,12 @@ public final class Blockers {
         });
     }
 
-    /** Blocks each line, transformer and feeder next to an unreleased trip, so that no other breaker energizes it. */
+    /** Blocks each line, transformer and feeder next to an unreleased trip or a withdrawal, so that no other breaker energizes it. */
     void blockTrippedEquipment() {
         for (int breaker : IntStream.range(0, model.getSwitchCount())
-                .filter(graph::isOpen)
-                .filter(restrictions::isTripped)
+                .filter(restrictions::isTrippedOrWithdrawn)
                 .toArray()) {
-            blockNodes(
-                    graph.getTerminals(breaker).filter(this::isUsableDeadNode).flatMap(this::findProtectedCircuits),
-                    describeOpening(breaker));
+            blockNodes(plan.getStudy().getCircuits().findProtectedTerminals(breaker), describeOpening(breaker));
         }
     }
 
@@ -146,15 +140,6 @@ public final class Blockers {
                         : describeUncertainty(device))
                 .findFirst()
                 .orElse(null);
-    }
-
-    /** Returns the terminals of the circuits whose protection zone ends at the breaker terminal {@code node}. */
-    private IntStream findProtectedCircuits(int node) {
-        IntSet switchgear =
-                graph.collectSwitchgear(node, device -> graph.isDisconnector(device) && graph.mayConduct(device));
-        return graph.getBoundary(switchgear).filter(graph::isLoadBreaking).count() <= MAX_BREAKERS_AT_CIRCUIT_END
-                ? switchgear.intStream().filter(graph::isCircuitTerminal)
-                : IntStream.empty();
     }
 
     private Blocker describeOpening(int device) {

@@ -185,7 +185,7 @@ class SupplyPlannerTest {
                 .addLoad("D", "bus")
                 .buildDefinition());
         station.tripBreakers("A0", "B0");
-        station.releaseSwitches(List.of("B0"));
+        station.releaseSwitches(List.of("A0", "B0"));
         station.addTag(TagKind.HOLD, "a");
 
         SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), new SupplyRequest(null, null));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public interface OrderContext {
     GridModel getModel();
 
+    int getFormatLevel();
+
     TopologyState getTopology();
 
     OrderTable getOrders();

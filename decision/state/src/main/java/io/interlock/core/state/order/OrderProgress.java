@@ -1,5 +1,7 @@
 package io.interlock.core.state.order;
 
+import static io.interlock.core.kernel.network.Feature.NONE;
+
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.SwitchingOrder;
@@ -7,6 +9,8 @@ import io.interlock.core.model.Action;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one started order while an entry changes them. {@code indices} are always those of its steps on one device. */
@@ -15,14 +19,16 @@ final class OrderProgress {
 
     private final OrderContext state;
     private final SwitchingOrder order;
+    private final boolean isAtCircuitTripLevel;
     private final long wallTimeMs;
     private List<OrderStep> steps;
     private boolean isChanged;
     private int nextIndex;
 
-    OrderProgress(OrderContext state, SwitchingOrder order, long wallTimeMs) {
+    OrderProgress(OrderContext state, SwitchingOrder order, boolean isAtCircuitTripLevel, long wallTimeMs) {
         this.state = state;
         this.order = order;
+        this.isAtCircuitTripLevel = isAtCircuitTripLevel;
         this.wallTimeMs = wallTimeMs;
         steps = order.steps();
         nextIndex = order.completedStepCount();
@@ -38,7 +44,12 @@ final class OrderProgress {
             completeStep(
                     pendingIndex,
                     new OrderStep.Completion(movement.wallTimeMs(), true, movement.user(), pendingIndex > nextIndex));
-            resolveStep(pendingIndex, movement.user());
+            // The step's own command was dispatched before the interruption, so it is no response to it.
+            if (!isAtCircuitTripLevel
+                    || !Objects.equals(
+                            movement.permitId(), steps.get(pendingIndex).permitId())) {
+                resolveStep(pendingIndex, movement.user());
+            }
         } else if (undoesStep && doneIndex < nextIndex) {
             interruptStep(doneIndex, OrderRules.describeDeparture(state, movement));
         } else if (undoesStep) {
@@ -52,21 +63,54 @@ final class OrderProgress {
         } else if (isTrip) {
             interruptStep(pendingIndex, OrderRules.describeDeparture(state, movement));
         }
+        if (isAtCircuitTripLevel
+                && isTrip
+                && indices.intStream().noneMatch(index -> steps.get(index).hasUnresolvedInterruption())) {
+            findPendingClose(indices)
+                    .ifPresent(index -> interruptStep(index, OrderRules.describeDeparture(state, movement)));
+        }
+    }
+
+    /** Interrupts the close of a device that {@code trip} has disconnected. The report of that close may still be due. */
+    void applyUpstreamTrip(Movement trip, IntList indices) {
+        int pendingIndex = findFirstPending(indices);
+        String permitId = pendingIndex == NONE ? null : steps.get(pendingIndex).permitId();
+        int index = permitId != null && state.findOutstandingPermit(permitId) != null
+                ? pendingIndex
+                : findLastDone(indices);
+        if (index == NONE) {
+            return;
+        }
+        OrderStep step = steps.get(index);
+        if (step.action() == Action.CLOSE
+                && (step.completion() == null || step.completion().moved())) {
+            String message =
+                    OrderRules.describeDeparture(state, trip).message() + " This step may have closed onto a fault.";
+            interruptStep(index, new OrderStep.Interruption(trip.wallTimeMs(), message, null));
+        }
+    }
+
+    /** Applies each last movement that undid a completed step below {@link OrderTable#EVENT_LEVEL}, where none was tracked. */
+    void applyMissedDepartures() {
+        for (OrderStep step : OrderRules.markDepartures(state, order).steps()) {
+            if (step.hasUnresolvedInterruption()) {
+                applyMovement(
+                        Objects.requireNonNull(state.findLastMovement(OrderRules.findSwitch(state, step.device()))),
+                        Objects.requireNonNull(
+                                state.getOrders().getStepIndices(step.device()).get(order.id())));
+            }
+        }
     }
 
     /** Interrupts the pending close of a device if {@code withdrawal} is not null, and otherwise resolves it. */
     void applyRelease(String user, @Nullable String withdrawal, IntList indices) {
-        indices.intStream()
-                .filter(index -> steps.get(index).completion() == null
-                        && steps.get(index).action() == Action.CLOSE)
-                .limit(1)
-                .forEach(index -> {
-                    if (withdrawal == null) {
-                        resolveStep(index, user);
-                    } else {
-                        interruptStep(index, new OrderStep.Interruption(wallTimeMs, withdrawal, null));
-                    }
-                });
+        findPendingClose(indices).ifPresent(index -> {
+            if (withdrawal == null) {
+                resolveStep(index, user);
+            } else {
+                interruptStep(index, new OrderStep.Interruption(wallTimeMs, withdrawal, null));
+            }
+        });
     }
 
     void applyDispatch(int index, String permitId) {
@@ -139,6 +183,13 @@ final class OrderProgress {
             isChanged = true;
         }
         steps.set(index, step);
+    }
+
+    private OptionalInt findPendingClose(IntList indices) {
+        return indices.intStream()
+                .filter(index -> steps.get(index).completion() == null
+                        && steps.get(index).action() == Action.CLOSE)
+                .findFirst();
     }
 
     private int findFirstPending(IntList indices) {

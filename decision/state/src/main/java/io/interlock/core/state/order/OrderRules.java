@@ -18,7 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +79,29 @@ public final class OrderRules {
                 : new OrderStep.Completion(wallTimeMs, false, null, false);
     }
 
-    /** Returns a sentence on why no order may close {@code device}, or null if one may. */
+    /** Returns a sentence on why no order may close {@code device} now, or null if one may. */
     public static @Nullable String findCloseObstacle(OrderContext state, int device) {
+        return findCloseObstacle(state, new CircuitSearch(state.getTopology()), device, other -> false);
+    }
+
+    /** As the other overload, on the topology of {@code circuits}. A switch that {@code hasMoved} there needs no release. */
+    public static @Nullable String findCloseObstacle(
+            OrderContext state, CircuitSearch circuits, int device, IntPredicate hasMoved) {
+        IntPredicate isRestricted = other -> !hasMoved.test(other) && findRestriction(state, other) != null;
+        if (isRestricted.test(device)) {
+            return findRestriction(state, device) + " A plan or order closes it only after a release.";
+        }
+        OptionalInt end = circuits.findRestrictedEnd(device, isRestricted);
+        return end.isEmpty()
+                ? null
+                : "%s Closing %s may energize its circuit, which a plan or order does only after a release."
+                        .formatted(
+                                findRestriction(state, end.getAsInt()),
+                                state.getModel().describePoint(device));
+    }
+
+    /** Returns a sentence on the unreleased trip or the withdrawal of {@code device}, or null if it has neither. */
+    public static @Nullable String findRestriction(OrderContext state, int device) {
         OpenSwitch opening = state.findOpenSwitch(device);
         if (opening == null) {
             return null;
@@ -88,10 +111,9 @@ public final class OrderRules {
             return null;
         }
         String name = state.getModel().describePoint(device);
-        return (withdrawal != null
-                        ? describeWithdrawal(name, withdrawal)
-                        : "The " + name + " has tripped, and nobody has released it.")
-                + " An order closes it only after a release.";
+        return withdrawal != null
+                ? describeWithdrawal(name, withdrawal)
+                : "The " + name + " has tripped, and nobody has released it.";
     }
 
     static String describeWithdrawal(String deviceName, OpenSwitch.Withdrawal withdrawal) {
@@ -105,16 +127,21 @@ public final class OrderRules {
 
     /**
      * Returns a sentence on why the approval of the active {@code order} no longer counts, or null. The approver needs
-     * authority for all steps before the start, and then for the next one.
+     * authority for all remaining steps. An order that was stored before the approved one that it undoes lacks an approval.
      */
     public static @Nullable String findApprovalDefect(OrderContext state, SwitchingOrder order) {
         User approver = order.approver() == null ? null : state.findUser(order.approver());
         if (approver == null) {
-            return null;
+            String reversedId = order.state() == SwitchingOrder.State.READY
+                    ? findReversedOrder(state.getOrders(), order.steps())
+                    : null;
+            return reversedId == null
+                    ? null
+                    : "It undoes the approved order " + reversedId + ", so another operator must approve it.";
         }
         Stream<OrderStep> steps = order.operator() == null
                 ? order.steps().stream()
-                : order.steps().stream().skip(findNextStep(state, order)).limit(1);
+                : order.steps().stream().skip(findNextStep(state, order));
         GridModel model = state.getModel();
         if (steps.mapToInt(step -> findSwitch(state, step.device()))
                 .allMatch(device -> device == IdIndex.ABSENT

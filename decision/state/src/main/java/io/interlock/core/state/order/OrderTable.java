@@ -31,6 +31,9 @@ public final class OrderTable {
     /** The first format level at which events, and not a poll, complete steps. */
     public static final int EVENT_LEVEL = 3;
 
+    /** The first format level at which every trip that concerns an order stops it, and a withdrawal has a version. */
+    static final int CIRCUIT_TRIP_LEVEL = 4;
+
     private static final int MAX_ENDED_ORDER_COUNT = 1_000;
 
     private OrderedPMap<String, SwitchingOrder> activeOrders = OrderedPMap.empty();
@@ -102,7 +105,7 @@ public final class OrderTable {
 
     public SwitchMark getMark(String device) {
         SwitchMark mark = marks.get(device);
-        return mark != null ? mark : new SwitchMark(device, null, null);
+        return mark != null ? mark : new SwitchMark(device);
     }
 
     /** Returns, by the id of each started order, the ascending indices of its steps on {@code device}. */

@@ -15,6 +15,8 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.PermitTable;
 import io.interlock.core.state.table.Transaction;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -59,6 +61,10 @@ public final class OrderTracker {
         if (!table.isAtEventLevel()) {
             OrderMigration.migrateTable(table, transaction);
             table.getStartedIds().forEach(this::getProgress);
+            // During an upgrade, only the state has the new level.
+            if (state.getFormatLevel() >= OrderTable.CIRCUIT_TRIP_LEVEL) {
+                progressById.values().forEach(OrderProgress::applyMissedDepartures);
+            }
         }
         if (receipt != null) {
             Request request = receipt.submission().request();
@@ -73,11 +79,14 @@ public final class OrderTracker {
         if (isModelChanged) {
             table.getMarks().stream()
                     .filter(mark -> OrderRules.findSwitch(state, mark.device()) == IdIndex.ABSENT)
-                    .forEach(mark -> table.storeMark(new SwitchMark(mark.device(), null, null)));
+                    .forEach(mark -> table.storeMark(new SwitchMark(mark.device())));
         }
         if (!table.getStartedIds().isEmpty()) {
             transaction.getEvents().forEach(this::applyEvent);
             transaction.getReportedChanges().forEach(change -> visitPoint(change.point()));
+            if (isAtCircuitTripLevel()) {
+                applyUpstreamTrips();
+            }
         }
         finishOrders();
     }
@@ -101,7 +110,8 @@ public final class OrderTracker {
                 ? new OpenSwitch.Withdrawal(release.user(), abbreviateJustification(justification))
                 : null;
         for (String device : release.devices()) {
-            table.storeMark(table.getMark(device).withWithdrawal(withdrawal));
+            table.storeMark(table.getMark(device)
+                    .withWithdrawal(withdrawal, isAtCircuitTripLevel() ? transaction.getVersion() : 0));
             String name = state.getModel().describePoint(OrderRules.findSwitch(state, device));
             String message = withdrawal == null ? null : OrderRules.describeWithdrawal(name, withdrawal);
             table.getStepIndices(device)
@@ -119,10 +129,34 @@ public final class OrderTracker {
         SwitchMark mark = table.getMark(movement.device());
         // An auto-reclose or a trip is no evidence that the cause of a withdrawal has ended.
         if (mark.withdrawal() != null && movement.user() != null) {
-            table.storeMark(mark.withWithdrawal(null));
+            table.storeMark(mark.withWithdrawal(null, 0));
         }
         table.getStepIndices(movement.device())
                 .forEach((id, indices) -> getProgress(id).applyMovement(movement, indices));
+    }
+
+    /** A close onto a fault can trip a breaker that is not in the order. */
+    private void applyUpstreamTrips() {
+        List<Movement> trips = transaction.getMovements().stream()
+                .filter(movement -> OrderRules.isTrip(state, movement))
+                .toList();
+        if (trips.isEmpty()) {
+            return;
+        }
+        IntSet breakers =
+                IntOpenHashSet.toSet(trips.stream().mapToInt(trip -> OrderRules.findSwitch(state, trip.device())));
+        CircuitSearch circuits = new CircuitSearch(state.getTopology());
+        IntSet visitedNodes = new IntOpenHashSet();
+        for (Movement trip : trips) {
+            circuits.findDisconnectedSwitches(OrderRules.findSwitch(state, trip.device()), breakers, visitedNodes)
+                    .mapToObj(state.getModel().getPoints()::getId)
+                    .forEach(device -> table.getStepIndices(device)
+                            .forEach((id, indices) -> getProgress(id).applyUpstreamTrip(trip, indices)));
+        }
+    }
+
+    private boolean isAtCircuitTripLevel() {
+        return transaction.getFormatLevel() >= OrderTable.CIRCUIT_TRIP_LEVEL;
     }
 
     /** The end of a permit, or a station's return, can leave a device at rest in the position of a next step. */
@@ -160,7 +194,9 @@ public final class OrderTracker {
 
     private OrderProgress getProgress(String id) {
         return progressById.computeIfAbsent(
-                id, absent -> new OrderProgress(state, table.getActiveOrder(id), transaction.getWallTimeMs()));
+                id,
+                absent -> new OrderProgress(
+                        state, table.getActiveOrder(id), isAtCircuitTripLevel(), transaction.getWallTimeMs()));
     }
 
     private void finishOrders() {

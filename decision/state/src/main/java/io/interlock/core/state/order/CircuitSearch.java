@@ -1,0 +1,209 @@
+package io.interlock.core.state.order;
+
+import io.interlock.core.api.Reading;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.Position;
+import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Relates switches to the circuits (lines, transformers and feeders) that they protect or energize. Orders and plans
+ * share it. The application of entries uses {@link #collectUnsuppliedNodes}, so its result is part of the format level.
+ */
+public final class CircuitSearch {
+    /** Equipment with more breakers at one end is a busbar, which a trip of one of them does not put in doubt. */
+    private static final int MAX_BREAKERS_AT_CIRCUIT_END = 2;
+
+    private final TopologyState topology;
+    private final GridModel model;
+    private final Adjacency adjacency;
+    private final IntPredicate isSupplied;
+
+    public CircuitSearch(TopologyState topology) {
+        this(topology, node -> false);
+    }
+
+    /** A search for a source also ends at a node that {@code isKnownEnergized}. */
+    public CircuitSearch(TopologyState topology, IntPredicate isKnownEnergized) {
+        this.topology = topology;
+        model = topology.getModel();
+        adjacency = model.getAdjacency();
+        isSupplied = isKnownEnergized.or(node -> !model.getNodeSources(node).isEmpty());
+    }
+
+    /** Returns the terminals of the circuits that have {@code device} at one of their ends. */
+    public IntStream findProtectedTerminals(int device) {
+        return getTerminals(device).flatMap(this::findCircuitEndNodes).filter(this::isCircuitTerminal);
+    }
+
+    /** Returns a switch that {@code isRestricted}, at an end of a circuit that a close of {@code device} may energize. */
+    OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
+        IntPredicate isOther = other -> other != device;
+        for (int terminal : getTerminals(device).toArray()) {
+            OptionalInt restricted = collectUnsuppliedNodes(IntStream.of(terminal), isOther, new IntOpenHashSet())
+                    .intStream()
+                    .filter(this::isCircuitTerminal)
+                    .flatMap(this::findCircuitEndNodes)
+                    .flatMap(this::getSwitches)
+                    .filter(isRestricted)
+                    .findFirst();
+            if (restricted.isPresent()
+                    && searchNodes(
+                            getOtherTerminal(device, terminal),
+                            isOther.and(this::mayConduct),
+                            isSupplied.or(this::hasLiveSensor),
+                            new IntOpenHashSet())) {
+                return restricted;
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    /**
+     * Returns the switches behind {@code breaker} that may conduct, and have no certain supply while all {@code breakers}
+     * are open. Calls that share {@code visitedNodes} search each region once.
+     */
+    IntStream findDisconnectedSwitches(int breaker, IntSet breakers, IntSet visitedNodes) {
+        IntPredicate isOther = device -> !breakers.contains(device);
+        IntSet nodes = collectUnsuppliedNodes(getTerminals(breaker), isOther, visitedNodes);
+        return nodes.intStream()
+                .flatMap(this::getSwitches)
+                .filter(isOther.and(this::mayConduct))
+                .distinct();
+    }
+
+    /**
+     * Returns the nodes without a certain supply that {@code start} may reach through the switches that {@code
+     * isIncluded}, except {@code visitedNodes}, to which it adds them. A live sensor proves a supply only if a source
+     * could explain it, since its report can lag behind that of a trip.
+     */
+    private IntSet collectUnsuppliedNodes(IntStream start, IntPredicate isIncluded, IntSet visitedNodes) {
+        IntPredicate isPassable = isIncluded.and(this::mayConduct);
+        IntSet unsupplied = new IntLinkedOpenHashSet();
+        IntList queue = IntArrayList.toList(start);
+        for (int index = 0; index < queue.size(); index++) {
+            int first = queue.getInt(index);
+            IntSet component = new IntLinkedOpenHashSet();
+            if (visitedNodes.contains(first)
+                    || searchNodes(first, isIncluded.and(this::isClosed), isSupplied, component)
+                    || (component.intStream().anyMatch(this::hasLiveSensor)
+                            && searchNodes(first, isPassable, isSupplied, new IntOpenHashSet()))) {
+                continue;
+            }
+            unsupplied.addAll(component);
+            visitedNodes.addAll(component);
+            for (int node : component) {
+                getSwitches(node)
+                        .filter(isPassable)
+                        .map(device -> getOtherTerminal(device, node))
+                        .filter(other -> !visitedNodes.contains(other))
+                        .forEach(queue::add);
+            }
+        }
+        return unsupplied;
+    }
+
+    /** Adds the nodes that {@code start} reaches to {@code visited}, breadth first, until one {@code isTarget}. */
+    private boolean searchNodes(int start, IntPredicate isPassable, IntPredicate isTarget, IntSet visited) {
+        IntList queue = IntArrayList.of(start);
+        visited.add(start);
+        for (int index = 0; index < queue.size(); index++) {
+            int node = queue.getInt(index);
+            if (isTarget.test(node)) {
+                return true;
+            }
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                EdgeKind kind = adjacency.getKind(edge);
+                if ((kind.isSwitch() ? isPassable.test(adjacency.getElement(edge)) : kind != EdgeKind.EXTERNAL)
+                        && visited.add(adjacency.getTarget(edge))) {
+                    queue.add(adjacency.getTarget(edge));
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the nodes that disconnectors join to {@code node}, unless they form a busbar. An open disconnector does
+     * not end the relation. An open bypass would make a bay look like a busbar, so the normal and the present positions
+     * count too.
+     */
+    private IntStream findCircuitEndNodes(int node) {
+        return Stream.<IntPredicate>of(
+                        device -> true,
+                        device -> model.getSwitch(device).normalPosition() == Position.CLOSED,
+                        this::mayConduct)
+                .flatMapToInt(isPassable -> collectCircuitEnd(node, isPassable).intStream())
+                .distinct();
+    }
+
+    private IntList collectCircuitEnd(int start, IntPredicate isPassable) {
+        IntList nodes = IntArrayList.of(start);
+        IntSet breakers = new IntOpenHashSet();
+        for (int index = 0; index < nodes.size(); index++) {
+            int node = nodes.getInt(index);
+            for (int device : getSwitches(node).toArray()) {
+                if (model.getSwitchKind(device).isLoadBreaking()) {
+                    breakers.add(device);
+                } else if (isPassable.test(device) && !nodes.contains(getOtherTerminal(device, node))) {
+                    nodes.add(getOtherTerminal(device, node));
+                }
+            }
+            if (breakers.size() > MAX_BREAKERS_AT_CIRCUIT_END) {
+                return IntList.of();
+            }
+        }
+        return nodes;
+    }
+
+    private boolean isCircuitTerminal(int node) {
+        return !model.getNodeLoads(node).isEmpty()
+                || getEdges(node).anyMatch(edge -> !adjacency.getKind(edge).isSwitch());
+    }
+
+    private boolean hasLiveSensor(int node) {
+        return model.getShuntPoints(node)
+                .intStream()
+                .anyMatch(point -> topology.getReading(point) == Reading.LIVE && !topology.isOutOfService(point));
+    }
+
+    private boolean isClosed(int device) {
+        return topology.getReading(device) == Reading.CLOSED
+                && topology.getOutstanding(device).isEmpty();
+    }
+
+    private boolean mayConduct(int device) {
+        return topology.getReading(device) != Reading.OPEN
+                || !topology.getOutstanding(device).isEmpty();
+    }
+
+    /** Returns no node for an earthing switch, which energizes nothing. */
+    private IntStream getTerminals(int device) {
+        return model.getNode2(device) == IdIndex.ABSENT
+                ? IntStream.empty()
+                : IntStream.of(model.getNode1(device), model.getNode2(device));
+    }
+
+    private int getOtherTerminal(int device, int node) {
+        return model.getNode1(device) == node ? model.getNode2(device) : model.getNode1(device);
+    }
+
+    private IntStream getSwitches(int node) {
+        return getEdges(node).filter(edge -> adjacency.getKind(edge).isSwitch()).map(adjacency::getElement);
+    }
+
+    private IntStream getEdges(int node) {
+        return IntStream.range(adjacency.getFirstEdge(node), adjacency.getFirstEdge(node + 1));
+    }
+}

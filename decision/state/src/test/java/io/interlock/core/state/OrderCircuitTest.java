@@ -1,0 +1,130 @@
+package io.interlock.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G - a -(A0)- -[A9]- ==== L ==== -(B0)- b - H, a -(T0)- bus -(F0)- load, and the unconnected breaker X0 */
+class OrderCircuitTest extends AbstractOrderTest {
+    OrderCircuitTest() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "a", "north")
+                .addSource("H", "b", "north")
+                .addBreaker("A0", "a", "bay", Position.OPEN)
+                .addDisconnector("A9", "bay", "near", Position.CLOSED)
+                .addBreaker("B0", "b", "far", Position.OPEN)
+                .addLine("L", "near", "far")
+                .addSensor("V", "far")
+                .addBreaker("T0", "a", "bus", Position.CLOSED)
+                .addBreaker("F0", "bus", "load", Position.OPEN)
+                .addLoad("D", "load")
+                .addBreaker("X0", "x1", "x2", Position.OPEN)
+                .buildDefinition());
+    }
+
+    @Test
+    void refusesToEnergizeALineWithAnUnreleasedTripAtItsOtherEnd() {
+        interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
+        Request.Command step = createStep(startClosing("B0"), "B0", Action.CLOSE);
+        assertRejected("alice", step, "A0 at A has tripped");
+        interlock.changePoint("V", PointValue.LIVE);
+        assertRejected("alice", step, "A0 at A has tripped");
+        interlock.changePoint("V", PointValue.DEAD);
+        interlock.changePoint("A9", PointValue.OPEN);
+        assertRejected("alice", step, "A0 at A has tripped");
+
+        submitRelease("A0", false, null);
+        runStep("alice", step);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAfterACloseThatTripsAnUpstreamBreaker(boolean isTripReportedFirst) {
+        String id = startClosing("F0", "X0");
+        Decision decision = (Decision) interlock.submitRequest("alice", createStep(id, "F0", Action.CLOSE));
+        if (isTripReportedFirst) {
+            interlock.changePoint("T0", PointValue.OPEN);
+            interlock.executeInField(decision);
+        } else {
+            interlock.executeInField(decision);
+            interlock.changePoint("T0", PointValue.OPEN, PointValue.CLOSED);
+        }
+
+        assertRejected("alice", createStep(id, "X0", Action.CLOSE), "Step 1: The breaker T0 at A tripped");
+        interlock.submitRequest("alice", new Request.OrderRequest.ResumeOrder(null, id, "fault cleared"));
+        runStep("alice", createStep(id, "X0", Action.CLOSE));
+    }
+
+    @Test
+    void continuesAfterTheTripOfAnotherCircuit() {
+        String id = startClosing("F0", "X0");
+        runStep("alice", createStep(id, "F0", Action.CLOSE));
+        interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).isNull();
+    }
+
+    @Test
+    void stopsAtTheTripOfABreakerThatItHasYetToOpenAndClose() {
+        var steps = List.of(
+                new OrderStep("X0", Action.CLOSE, false, null),
+                new OrderStep("T0", Action.OPEN, false, null),
+                new OrderStep("T0", Action.CLOSE, false, null));
+        String id = createOrder("alice", steps, false, List.of()).id();
+        startOrder(id);
+        interlock.changePoint("T0", PointValue.OPEN);
+
+        assertRejected("alice", createStep(id, "X0", Action.CLOSE), "Step 3: The breaker T0 at A tripped");
+        submitRelease("T0", false, null);
+        runStep("alice", createStep(id, "X0", Action.CLOSE));
+    }
+
+    @Test
+    void skipsAWithdrawalThatTheReleasingOperatorHasNotSeen() {
+        interlock.changePoint("T0", PointValue.OPEN);
+        long seenVersion = interlock.getState().getVersion();
+        submitRelease("T0", true, null);
+        long withdrawalVersion = interlock.getState().getVersion();
+        interlock.reloadFollower();
+
+        assertThat(submitRelease("T0", false, seenVersion).devices()).isEmpty();
+        assertThat(submitRelease("T0", false, withdrawalVersion).devices()).containsExactly("T0");
+    }
+
+    @Test
+    void rejectsAWithdrawalThatTheFormatLevelCannotStore() {
+        interlock = createInterlock(2);
+        interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
+
+        assertThatThrownBy(() -> submitRelease("Q1", true, null)).hasMessageContaining("every replica is upgraded");
+    }
+
+    @Test
+    void stopsAtTheUpgradeIfACompletedStepHasTripped() {
+        interlock = createInterlock(2);
+        String id = startClosing("Q1", "Q2");
+        runStep("alice", createStep(id, "Q1", Action.CLOSE));
+        interlock.advanceTime(500);
+        interlock.changePoint("Q1", PointValue.OPEN);
+        interlock.getDecider().decideUpgrade(4);
+
+        assertRejected("alice", createStep(id, "Q2", Action.CLOSE), "Step 1: The breaker Q1 at A tripped");
+    }
+
+    private SwitchRelease submitRelease(String device, boolean withdraw, Long networkVersion) {
+        return (SwitchRelease) interlock.submitRequest(
+                "bob", new Request.ReleaseSwitches(null, List.of(device), withdraw, networkVersion, "patrol report"));
+    }
+}
