@@ -207,7 +207,15 @@ final class SwitchOperation {
 
     /** Applies the position that a complete poll, sent at {@code sendTimeMs}, shows. */
     void applyPoll(long sendTimeMs, long nowMs) {
-        if (phase == Phase.ENDED || sendTimeMs <= phaseStartMs) {
+        if (phase == Phase.ENDED) {
+            return;
+        }
+        if (sendTimeMs <= phaseStartMs) {
+            // A poll that preceded the confirmation proves no failure, but it can show the arrival.
+            if (phase == Phase.CONFIRMED
+                    && station.getRawValue(command.device()) == ValueDecoder.toPosition(isClose())) {
+                recordArrival();
+            }
             return;
         }
         if (receivedByMs == null) {
