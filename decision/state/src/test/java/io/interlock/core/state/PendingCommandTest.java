@@ -102,6 +102,15 @@ class PendingCommandTest {
     }
 
     @Test
+    void endsAReleasedCommandThatARestartedStationDoesNotList() {
+        Decision close = interlock.requestAndDispatch("tie1", CLOSE);
+        interlock.restartStation("A");
+        interlock.advanceTime(5_000);
+        releasePermit(close);
+        assertCloseHasEnded();
+    }
+
+    @Test
     void requestsASnapshotFromAnyGatewayThatReportsTheEndOfACommandWithoutAPermit() {
         Decision close = interlock.requestAndDispatch("tie1", CLOSE);
         interlock.executeInField(close);

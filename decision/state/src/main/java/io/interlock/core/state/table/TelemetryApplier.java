@@ -71,7 +71,7 @@ final class TelemetryApplier {
         if (snapshot != null) {
             permits.endCommands(
                     station,
-                    tracked -> tracked.isReportedPending(report.epoch())
+                    tracked -> wouldListCommand(tracked, report.epoch(), previous)
                             && !snapshot.pendingDevices()
                                     .contains(tracked.getPermit().device()),
                     transaction);
@@ -104,6 +104,18 @@ final class TelemetryApplier {
                     tracked -> tracked.unprotected() && !tracked.isReportedPending(report.epoch()),
                     transaction);
         }
+    }
+
+    /**
+     * Returns whether a snapshot of {@code epoch} lists the command of {@code tracked} if that is pending. A restarted
+     * station's own snapshot does, as its answer to the repeated command would. Another IEC 104 connection cannot.
+     */
+    private static boolean wouldListCommand(TrackedPermit tracked, long epoch, StationStream stream) {
+        boolean isStationLink = stream.activeGateway() == null && stream.maxCommandDelayMs() == 0;
+        return tracked.isReportedPending(epoch)
+                || (isStationLink
+                        && !tracked.hasEpoch(epoch)
+                        && tracked.getProgress().targetTimeMs() == null);
     }
 
     /** The station read its clock between the time of the watermark and now. */
