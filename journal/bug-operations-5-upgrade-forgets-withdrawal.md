@@ -6,4 +6,4 @@
 - **Fix:** A withdrawal gets status 409 while a replica runs 2.0.0 or older.
 - **Cost:** Operators use a tag meanwhile. A withdrawal that a 2.0.0 leader accepted still only ends the release.
 - **Test:** `OrderCircuitTest.rejectsAWithdrawalThatTheFormatLevelCannotStore` failed without the fix, and passes with it.
-- **Rerun:** The script was not rerun.
+- **Rerun:** The case held on a real cluster, in one run; its control was not rerun.
