@@ -67,6 +67,10 @@ final class TagLocationValidator {
             validateEquipment(tag, coupledSections, nextEquipment.listCoupledSections(nextSection));
         }
         validateSide(tag, section);
+        Equipment lost = next.getMigration(current).findLostEquipmentOfSection(section);
+        if (lost != null) {
+            throw createRejection(tag, "moves its switches away from " + lost);
+        }
     }
 
     private boolean isUnchanged(int section) {

@@ -24,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -54,6 +55,32 @@ class MovedEquipmentTest {
         assertUpdateRejected("away from line 'L1'", EXCHANGED_BAYS);
         assertUpdateRejected(
                 "away from line 'L1'", createNetwork("b", "a", "renamed").buildDefinition());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"inner, a.Q1", "end, a.Q0"})
+    void keepsATagInABayWithASecondBusbar(String node, String device) {
+        activateModel(createNetwork("a", "b", "L1")
+                .addDisconnector("a.Q2", "bus2", node + 1, Position.OPEN)
+                .addDisconnector("b.Q2", "bus2", node + 2, Position.OPEN));
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, device, null, null, "crew"));
+
+        assertUpdateRejected(
+                "away from line 'L1'",
+                createNetwork("b", "a", "L1")
+                        .addDisconnector("b.Q2", "bus2", node + 1, Position.OPEN)
+                        .addDisconnector("a.Q2", "bus2", node + 2, Position.OPEN)
+                        .buildDefinition());
+    }
+
+    @Test
+    void keepsAHoldWithinItsBay() {
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "inner1", null, "crew"));
+        TestNetworkBuilder renumbered = new TestNetworkBuilder().addSource("G", "bus");
+        addBay(renumbered, "a", 1, "L2");
+        addBay(renumbered, "b", 2, "L1");
+
+        assertUpdateRejected("away from line 'L1'", renumbered.buildDefinition());
     }
 
     @Test
@@ -105,6 +132,19 @@ class MovedEquipmentTest {
 
         interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("a.Q0"), false, null, "repaired"));
         assertThat(interlock.proposeModel(renamed).state()).isEqualTo(AdminChange.State.PROPOSED);
+    }
+
+    @Test
+    void keepsTheHistoryOfASwitchWhoseLineIsRenamed() {
+        interlock.changePoint("a.Q0", PointValue.OPEN);
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("a.Q0"), false, null, "patrolled"));
+
+        activateModel(createNetwork("a", "b", "renamed"));
+
+        InterlockState state = interlock.getState();
+        assertThat(state.findOpenSwitch(state.getModel().getPoints().requireIndex("a.Q0")))
+                .extracting(OpenSwitch::cause, OpenSwitch::releasedBy)
+                .containsExactly(OpenSwitch.Cause.TRIPPED, null);
     }
 
     @Test
@@ -192,6 +232,6 @@ class MovedEquipmentTest {
                 .addDisconnector(bay + ".Q9", "outer" + number, "end" + number, Position.CLOSED)
                 .addEarthingSwitch(bay + ".Q8", "end" + number, Position.OPEN)
                 .addLine(line, "end" + number, "far" + number)
-                .addLoad("D" + number, "far" + number);
+                .addLoad("D" + line, "far" + number);
     }
 }

@@ -39,7 +39,7 @@ final class PointHistoryTable {
         return new PointHistoryTable(model, new ArrayList<>(pages));
     }
 
-    /** Returns this table for the model of {@code next}, without the points that the update removed or moved. */
+    /** Returns this table for the model of {@code next}, without the points that the update removed. */
     PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration, int formatLevel) {
         PointHistoryTable table = loadTable(next.grid().getModel(), List.of());
         for (int point = 0; point < model.getPoints().size(); point++) {
@@ -54,6 +54,9 @@ final class PointHistoryTable {
                 }
             } else if (migration.isSameEquipment(point)) {
                 table.setHistory(nextPoint, history);
+            } else if (nextPoint != IdIndex.ABSENT) {
+                // Its neighbors may only have been renamed, so it keeps its restrictions but not its release.
+                table.setHistory(nextPoint, history.withReleasedBy(null));
             } else if (history.lastMovement() != null && migration.getUnmovedPoint(point) != IdIndex.ABSENT) {
                 table.setHistory(migration.getUnmovedPoint(point), history.applyKindChange(model.getSwitchKind(point)));
             }

@@ -29,6 +29,7 @@ public final class ModelMigration {
     private final BitSet sectionsWithOtherBranches = new BitSet();
     private final int[] unmovedPoints;
     private final Int2ObjectMap<Equipment> lostEquipmentByPoint = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Equipment> lostEquipmentBySection = new Int2ObjectOpenHashMap<>();
     private final TopologyState initialTopology;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
@@ -51,6 +52,11 @@ public final class ModelMigration {
         }
         unmovedPoints = nextPoints.clone();
         compareLocations(previous.getGrid(), new PointLocations(previous, next));
+        lostEquipmentByPoint.forEach((point, lost) -> equipment
+                .listTerminalSections(point)
+                .intStream()
+                .filter(section -> equipment.streamSeriesSwitches(section).allMatch(lostEquipmentByPoint::containsKey))
+                .forEach(section -> lostEquipmentBySection.put(section, lost)));
     }
 
     private void compareLocations(GridModel model, PointLocations locations) {
@@ -82,6 +88,11 @@ public final class ModelMigration {
     /** Returns equipment from which the update moves the point away, or null. */
     public @Nullable Equipment findLostEquipment(int previousPoint) {
         return lostEquipmentByPoint.get(previousPoint);
+    }
+
+    /** Returns equipment from which the update moves the section away, together with all its switches, or null. */
+    public @Nullable Equipment findLostEquipmentOfSection(int previousSection) {
+        return lostEquipmentBySection.get(previousSection);
     }
 
     /** Returns whether an authorization for the point survives the activation in {@code transaction}. */

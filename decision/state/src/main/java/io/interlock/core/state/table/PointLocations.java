@@ -22,6 +22,12 @@ final class PointLocations {
     /** Bounds the work for a long series of switches. */
     private static final int MAX_BAY_SWITCHES = 16;
 
+    /** A feeder can end at a transfer busbar's disconnector too, or between the breakers of a ring. */
+    private static final int MAX_JUNCTION_SWITCHES = 3;
+
+    /** A breaker, and a disconnector for each of four busbars. */
+    private static final int MAX_SELECTOR_SWITCHES = 5;
+
     private final GridModel model;
     private final GridModel nextModel;
     private final EquipmentIndex equipment;
@@ -33,7 +39,7 @@ final class PointLocations {
      * A section as one station sees it.
      *
      * @param identifiers at the end of a feeder its lines, transformers, loads and sources; elsewhere all its equipment
-     * @param baySwitches its switches, if it only joins two of them in series
+     * @param baySwitches its switches, if it may lie within a bay. A small busbar counts too, which is the safe error
      */
     private record Terminal(Set<Equipment> identifiers, boolean isFeederEnd, IntList baySwitches) {}
 
@@ -120,9 +126,16 @@ final class PointLocations {
         Set<Equipment> identifiers = equipment.listEquipment(IntList.of(section));
         Predicate<Equipment> isSwitch = attached -> attached.type() == EquipmentIndex.Type.SWITCH;
         if (identifiers.stream().allMatch(isSwitch)) {
-            return new Terminal(identifiers, false, switches.size() == 2 ? switches : IntList.of());
+            boolean isInBay = switches.size() <= MAX_JUNCTION_SWITCHES
+                    || (switches.size() <= MAX_SELECTOR_SWITCHES
+                            && switches.intStream()
+                                            .filter(device ->
+                                                    model.getSwitchKind(device).isLoadBreaking())
+                                            .count()
+                                    == 1);
+            return new Terminal(identifiers, false, isInBay ? switches : IntList.of());
         }
-        boolean isFeederEnd = switches.size() <= 1;
+        boolean isFeederEnd = switches.size() <= MAX_JUNCTION_SWITCHES;
         if (isFeederEnd) {
             identifiers.removeIf(isSwitch);
         }

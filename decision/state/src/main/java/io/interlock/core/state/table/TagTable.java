@@ -111,7 +111,7 @@ public final class TagTable {
         });
         for (Int2ObjectOpenHashMap<List<Tag>> index : List.of(holdsBySection, earthsBySection)) {
             index.forEach((section, sectionTags) -> {
-                if (migration.isNearChange(section)) {
+                if (migration.isNearChange(section) || migration.findLostEquipmentOfSection(section) != null) {
                     found.addAll(sectionTags);
                 }
             });
