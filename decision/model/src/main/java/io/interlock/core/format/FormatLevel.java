@@ -1,5 +1,7 @@
 package io.interlock.core.format;
 
+import io.interlock.core.InvalidInputException;
+
 /**
  * The versions of the record types in log entries, snapshots and messages. A cluster writes one level, which rises once
  * every member supports a higher one.
@@ -12,4 +14,13 @@ public final class FormatLevel {
     public static final int NEWEST = 4;
 
     private FormatLevel() {}
+
+    /** Returns {@code level}, unless this software would apply its entries wrongly. */
+    public static int requireSupported(int level) {
+        if (level > NEWEST) {
+            throw new InvalidInputException(
+                    "format level " + level + " needs a newer release; this one supports " + NEWEST);
+        }
+        return level;
+    }
 }

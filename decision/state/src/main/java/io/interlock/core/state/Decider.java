@@ -109,7 +109,8 @@ public final class Decider {
     /** Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. */
     public void decideUpgrade(int supportedLevel) {
         if (state.getFormatLevel() < supportedLevel) {
-            emitUnconverted(new EntryContent.Upgrade(supportedLevel));
+            emitUnconverted(FormatConverter.convertToLevel(
+                    new EntryContent.Upgrade(supportedLevel, state.getFormatLevel()), supportedLevel));
         }
     }
 

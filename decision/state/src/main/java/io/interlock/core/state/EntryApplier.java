@@ -133,7 +133,7 @@ final class EntryApplier {
 
     /** During this entry, {@code transaction} has the old format level and {@code state} the new one. */
     private void applyUpgrade(EntryContent.Upgrade upgrade) {
-        state.formatLevel = upgrade.formatLevel();
+        state.formatLevel = FormatLevel.requireSupported(upgrade.formatLevel());
         if (state.formatLevel >= ModelMigration.LOCATION_LEVEL) {
             recordModelVersion();
         }
@@ -150,6 +150,9 @@ final class EntryApplier {
         state.ruleModes = bootstrap.rules();
         state.tables = NetworkTables.createEmpty(state.models.getCompiledModel(bootstrap.model()));
         state.supervision = new Supervision(Supervision.Snapshot.EMPTY, state.getModel());
+        if (state.formatLevel >= ModelMigration.LOCATION_LEVEL) {
+            recordModelVersion();
+        }
         List<UserDirectory.Credential> credentials = new ArrayList<>();
         for (EntryContent.Account account : bootstrap.accounts()) {
             for (String hash : account.tokenHashes()) {

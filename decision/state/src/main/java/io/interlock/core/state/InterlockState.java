@@ -112,7 +112,8 @@ public final class InterlockState implements OrderContext {
         state.logTimeMs = snapshot.logTimeMs();
         state.incarnation = snapshot.incarnation();
         state.modelVersion = snapshot.modelVersion();
-        state.formatLevel = requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST);
+        state.formatLevel =
+                FormatLevel.requireSupported(requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST));
         state.ruleModes = snapshot.ruleModes();
         state.orders = new OrderTable(snapshot.orders(), snapshot.switchMarks(), state.formatLevel);
         state.proxyTable = new ProxyTable(snapshot.proxySelections(), snapshot.recentDispatches());

@@ -98,7 +98,9 @@ final class LinkScanner {
             }
             // An alarm that operators have cleared stays so until the station has been fresh.
             isRaised |= !previous.lostIds().isEmpty();
-            if (link.status() != StationLink.Status.NEVER_REPORTED
+            // A restore resets the link, but keeps the findings.
+            if ((link.status() != StationLink.Status.NEVER_REPORTED
+                            || !previous.gateways().isEmpty())
                     && stationDelay.reportCondition(link.station(), state.getLogTimeMs())
                     && !isRaised) {
                 String cause = link.gateways().isEmpty()

@@ -104,6 +104,18 @@ class AlarmEvidenceTest {
         assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNotNull();
     }
 
+    @Test
+    void raisesTheLinkAlarmOfAStationThatIsLostDuringARestore() {
+        scanGrid();
+        interlock
+                .getDecider()
+                .decideRestore(new EntryContent.Restore(interlock.getState().getIncarnation() + 1, "test"));
+
+        runScans(9, "A");
+
+        assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNotNull();
+    }
+
     private void addHold() {
         interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "work", null, "crew"));
     }

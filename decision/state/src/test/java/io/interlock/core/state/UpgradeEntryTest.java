@@ -1,12 +1,15 @@
 package io.interlock.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
+import io.interlock.core.format.FormatLevelException;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import java.util.stream.IntStream;
@@ -31,6 +34,26 @@ class UpgradeEntryTest {
         assertThat(interlock.getState().getAlarms())
                 .singleElement()
                 .satisfies(alarm -> assertThat(alarm.points()).containsExactly("Q300"));
+    }
+
+    @Test
+    void writesUpgradesAndSnapshotsThatLevel3CannotDecode() {
+        TestInterlock upgraded = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, 3);
+        upgraded.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        StateSnapshot initial =
+                new TestInterlock(network.buildDefinition()).getState().createSnapshot();
+
+        assertThatThrownBy(() -> FormatConverter.requireLevel(upgraded.getLastEntry(), 3))
+                .isInstanceOf(FormatLevelException.class);
+        assertThat(initial.modelVersion()).isPositive();
+    }
+
+    @Test
+    void stopsAtAnUnsupportedLevel() {
+        TestInterlock interlock = new TestInterlock(network.buildDefinition());
+
+        assertThatThrownBy(() -> interlock.getDecider().decideUpgrade(FormatLevel.NEWEST + 1))
+                .hasMessageContaining("needs a newer release");
     }
 
     @Test

@@ -52,9 +52,15 @@ public sealed interface EntryContent {
     /** Advances log time only. */
     record Tick() implements EntryContent {}
 
-    /** Raises the cluster's {@link FormatLevel}, which every member supports. */
+    /**
+     * Raises the cluster's {@link FormatLevel}, which every member supports.
+     *
+     * @param previousLevel stops releases below level 4, which check no level, but reject an unknown field
+     */
     @SinceLevel(2)
-    record Upgrade(int formatLevel) implements EntryContent {}
+    record Upgrade(
+            int formatLevel,
+            @SinceLevel(value = 4, omittable = true) int previousLevel) implements EntryContent {}
 
     /** The initial configuration of a new cluster. {@code formatLevel} is null for level 1. */
     record Bootstrap(
