@@ -97,21 +97,27 @@ public final class OrderDecider {
                             step.device(),
                             step.synchronize() ? ", synchronized" : ""));
         }
+        requireReleasedCircuits(order, index);
+        return command;
+    }
+
+    private void requireReleasedCircuits(SwitchingOrder order, int index) {
+        OrderStep step = order.steps().get(index);
         Command resolved = context.createChecker().resolveCommand(step.device(), step.action(), step.synchronize());
         String obstacle = resolved.isClose() ? OrderRules.findCloseObstacle(context.state(), resolved.device()) : null;
         if (obstacle != null) {
             throw RejectedException.createConflict(
                     "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));
         }
-        return command;
     }
 
-    /** Rejects the dispatch of the ISSUED {@code permit} while the approval of its order does not count. */
+    /** Rejects the dispatch of the ISSUED {@code permit} while its order lacks a valid approval, or its step a release. */
     void requireApprovedStep(Permit permit) {
         Permit.Step step = permit.orderStep();
         SwitchingOrder order = step == null ? null : orders.findActiveOrder(step.orderId());
-        if (order != null) {
+        if (step != null && order != null) {
             requireValidApproval(order);
+            requireReleasedCircuits(order, step.number() - 1);
         }
     }
 

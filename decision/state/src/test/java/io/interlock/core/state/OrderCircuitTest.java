@@ -49,6 +49,17 @@ class OrderCircuitTest extends AbstractOrderTest {
         runStep("alice", step);
     }
 
+    @Test
+    void refusesTheDispatchOfAnIssuedStepAfterAWithdrawalAtTheOtherEnd() {
+        interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
+        submitRelease("A0", false, null);
+        Decision issued = (Decision) interlock.submitRequest(
+                "alice", new Request.Command("step", "B0", Action.CLOSE, false, null, false, startClosing("B0")));
+        submitRelease("A0", true, null);
+
+        assertRejected("alice", new Request.Dispatch("dispatch", issued.permit().id()), "withdrawn by bob");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void stopsAfterACloseThatTripsAnUpstreamBreaker(boolean isTripReportedFirst) {
