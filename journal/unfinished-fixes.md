@@ -1,0 +1,17 @@
+# Fixes that were written but not verified
+
+The patches in `patches/` are not part of the product. Delete each once it is applied or rejected.
+
+| Patch | Bugs | State |
+| --- | --- | --- |
+| `opening-delivery.patch` | core-16, field-4, -7, -10, -11, proxy-3, -4, -23, -24 | Its 19 Java tests pass, and 18 failed without it. No real case was run again, and it lacks documents. `StationWatermark` needs a second reader, because a mistake there reports an old value as fresh. A close can still go to a dead gateway. |
+| `console.patch` | console-1 onwards | Work in progress. |
+
+Not attempted:
+
+- **proxy-22.** The specification ends `WRONG_DEVICE_MOVED` whenever the commanded switch arrives. Ending it only while the command can act would keep openings locked after a slow command.
+- **core-19 and api-18.** A rejection logs no receipt. Binding its key needs a new kind of entry.
+- **orders-31.** Requiring proof of a dead section for the baseline would lose the alarm of a section with a failed sensor.
+
+Leads from reading: a tag's owner can remove it after losing the operator role; the disconnector of a tripped bypass can be opened during the reclose time;
+a retry with a revoked token can still get its first reply; an overlay's class row can confirm a switch to a shared earth as a disconnector.
