@@ -46,6 +46,13 @@
       <artifactId>powsybl-na-graph</artifactId>
       <version>3.0.2</version>
     </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -2,6 +2,7 @@ package io.interlock.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replication.model.LogPosition;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,19 @@ class RollbackTest {
         rollBackDisk(oldImage);
 
         cluster.awaitConvergence();
+    }
+
+    @Test
+    void electsAnIsolatedOnlyVoter() {
+        Map<String, byte[]> oldImage = growFromOneVoter();
+        cluster.loadBatchSize = 0;
+        cluster.isolateReplica("r1");
+        SimulatedLogMember rolledBack = rollBackDisk(oldImage);
+        rolledBack.isLeaderChecked = false;
+        cluster.runForMs(5_000);
+
+        KnownBugs.expectFailure(
+                "known bug 8", () -> assertThat(rolledBack.leaderTerm).isNotPositive());
     }
 
     @Test

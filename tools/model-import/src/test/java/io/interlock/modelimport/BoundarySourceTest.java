@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.overlay.Question;
 import io.interlock.modelimport.overlay.Setting;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,14 @@ class BoundarySourceTest extends ImportTestBase {
         assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
         assertThat(getSourceNodes(importWithOverlay(document.buildXml(), "infeed,,boundary_unconfirmed,no")))
                 .containsExactly("a1");
+    }
+
+    @Test
+    void lacksSourceWhereLinesOfTwoStationsMeet() {
+        var sourceNodes = getSourceNodes(importXml(
+                document.addEquipment("ACLineSegment", "L2", "x", "b1").buildXml()));
+
+        KnownBugs.expectFailure("models-11", () -> assertThat(sourceNodes).contains("x"));
     }
 
     @Test

@@ -2,10 +2,12 @@ package io.interlock.benchmarks.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -13,6 +15,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class WorkGateTest {
     static List<Path> listTraceFiles() throws IOException {
         return ReplayBenchmark.listTraceFiles(Path.of("traces"));
+    }
+
+    @Test
+    void leavesRequestsUndecided() throws IOException {
+        List<WorkFigures> figures = listTraceFiles().stream()
+                .map(file -> TraceReplay.replayTrace(Trace.readFile(file, null)).getFigures())
+                .toList();
+
+        KnownBugs.expectFailure(
+                "known bug 14", () -> assertThat(figures).allMatch(trace -> trace.undecidedCount() == 0));
     }
 
     @ParameterizedTest

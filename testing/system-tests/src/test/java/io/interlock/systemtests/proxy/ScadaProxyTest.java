@@ -16,6 +16,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
@@ -333,6 +334,20 @@ class ScadaProxyTest extends AbstractProxyTest {
         runForMs(3_000);
         assertThat(scada.received).isEqualTo(events.subList(500, 10_500));
         assertThat(connectMaster(getLink().activeGateway()).received).isEmpty();
+    }
+
+    @Test
+    void losesAcknowledgedEventsWithItsGateway() throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(10);
+        String standby = getStandbyGateway();
+        gateways.get(getLink().activeGateway()).pause();
+        runForMs(5_000);
+        scada = connectMaster(standby);
+        runForMs(3_000);
+        assertThat(scada.isStarted()).isTrue();
+
+        KnownBugs.expectFailure("known bug 10", () -> assertThat(scada.received).containsAll(events));
     }
 
     @Test
