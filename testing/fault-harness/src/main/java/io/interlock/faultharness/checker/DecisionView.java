@@ -55,7 +55,9 @@ final class DecisionView {
 
     private SwitchingRules createRules(Function<Grid.Point, Value> values) {
         return new SwitchingRules(
-                run.tags().createWorld(values, timed.earliestNs(), timed.latestNs()),
+                run.tags()
+                        .createWorld(values, timed.earliestNs(), timed.latestNs())
+                        .withAddedLoads(run.models().findAddedLoadNodes(timed.earliestNs(), timed.latestNs())),
                 timed.decision().device(),
                 timed.decision().isClose());
     }

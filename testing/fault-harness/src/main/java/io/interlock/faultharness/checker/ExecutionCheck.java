@@ -135,7 +135,12 @@ record ExecutionCheck(RunHistory run, Report report) {
                     ? Value.UNKNOWN
                     : run.field().getTrueValue(point, timeNs);
         };
+        long decidedNs = dispatch == null ? timeNs : dispatch.earliestNs();
         return new SwitchingRules(
-                run.tags().createWorld(values, timeNs, timeNs), movement.device(), movement.isClose());
+                run.tags()
+                        .createWorld(values, timeNs, timeNs)
+                        .withAddedLoads(run.models().findAddedLoadNodes(decidedNs, timeNs)),
+                movement.device(),
+                movement.isClose());
     }
 }

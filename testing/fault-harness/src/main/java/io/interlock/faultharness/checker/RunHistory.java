@@ -17,6 +17,7 @@ record RunHistory(
         FieldHistory field,
         FreshnessProofs proofs,
         TagHistory tags,
+        ModelHistory models,
         ServiceHistory service,
         MovementHistory movements,
         RecordedObservation.@Nullable Storm storm,
@@ -42,6 +43,7 @@ record RunHistory(
                 field,
                 proofs,
                 new TagHistory(clients, grid),
+                new ModelHistory(grid, clients.listObservations(RecordedObservation.ModelChange.class)),
                 new ServiceHistory(clients),
                 new MovementHistory(directory),
                 clients.listObservations(RecordedObservation.Storm.class).stream()

@@ -58,7 +58,8 @@ final class TagHistory {
                 grid,
                 values,
                 node -> isInForce(new Target("PORTABLE_EARTH", node), startNs, endNs),
-                node -> isInForce(new Target("HOLD", node), startNs, endNs));
+                node -> isInForce(new Target("HOLD", node), startNs, endNs),
+                node -> false);
     }
 
     private boolean isInForce(Target target, long startNs, long endNs) {

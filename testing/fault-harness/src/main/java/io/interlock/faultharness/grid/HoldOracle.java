@@ -54,6 +54,6 @@ public record HoldOracle(World world, Grid.Point device, boolean isClose) {
                 && connections.reachesCertainly(
                         start,
                         node -> world.hasHold().test(node)
-                                && !zones.reachesPossibly(node, world.findSeparableInfeeds(node)));
+                                && !zones.reachesPossibly(node, world.findPossibleSeparableInfeeds(node)));
     }
 }

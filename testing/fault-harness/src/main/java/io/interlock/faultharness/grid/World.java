@@ -9,9 +9,18 @@ import java.util.function.IntPredicate;
  * certain path has only switches that are ON, and a possible path has none that is OFF.
  *
  * @param values returns UNKNOWN where the record cannot tell the value
+ * @param mayHaveAddedLoad tests for the nodes at which the service's model may have a load that {@code grid} lacks
  */
 public record World(
-        Grid grid, Function<Grid.Point, Value> values, IntPredicate hasPortableEarth, IntPredicate hasHold) {
+        Grid grid,
+        Function<Grid.Point, Value> values,
+        IntPredicate hasPortableEarth,
+        IntPredicate hasHold,
+        IntPredicate mayHaveAddedLoad) {
+    public World withAddedLoads(IntPredicate addedLoadNodes) {
+        return new World(grid, values, hasPortableEarth, hasHold, addedLoadNodes);
+    }
+
     public World withValue(Grid.Point device, Value value) {
         return withValues(point -> point.index() == device.index() ? value : values.apply(point));
     }
@@ -21,7 +30,7 @@ public record World(
     }
 
     private World withValues(Function<Grid.Point, Value> newValues) {
-        return new World(grid, newValues, hasPortableEarth, hasHold);
+        return new World(grid, newValues, hasPortableEarth, hasHold, mayHaveAddedLoad);
     }
 
     boolean reachesCertainly(int start, IntPredicate isTarget) {
@@ -40,9 +49,18 @@ public record World(
 
     /** Returns a test for the sources, and for the loads that a switch could separate from {@code node}. */
     IntPredicate findSeparableInfeeds(int node) {
+        return findSeparableInfeeds(node, grid::hasLoad);
+    }
+
+    /** As {@link #findSeparableInfeeds(int)}, with the loads that a model update may have added. */
+    IntPredicate findPossibleSeparableInfeeds(int node) {
+        return findSeparableInfeeds(node, mayHaveAddedLoad.or(grid::hasLoad));
+    }
+
+    private IntPredicate findSeparableInfeeds(int node, IntPredicate hasLoad) {
         Set<Integer> inseparableNodes =
                 grid.findReachableNodes(node, edge -> edge.device() == null && edge.kind() != Grid.Kind.EXTERNAL);
-        return other -> grid.hasSource(other) || (grid.hasLoad(other) && !inseparableNodes.contains(other));
+        return other -> grid.hasSource(other) || (hasLoad.test(other) && !inseparableNodes.contains(other));
     }
 
     boolean hasSourceOrLoad(int node) {

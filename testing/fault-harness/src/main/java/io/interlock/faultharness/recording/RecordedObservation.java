@@ -68,7 +68,7 @@ public sealed interface RecordedObservation
     record TelemetryDelay(@Nullable String station, long startNs, long endNs, long delayMs)
             implements RecordedObservation {}
 
-    /** A model that changes the section of {@code node} was activated between the two times. */
+    /** The recorded model plus a load at {@code node} was activated between the two times. */
     record ModelChange(String node, long startNs, long endNs) implements RecordedObservation {}
 
     /** A model in which two nodes or two lines have each other's ids was activated or rejected between the two times. */

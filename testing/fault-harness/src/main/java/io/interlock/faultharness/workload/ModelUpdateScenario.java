@@ -30,7 +30,7 @@ record ModelUpdateScenario(WorkloadContext context) {
         }
     }
 
-    /** Activates the original model plus one load at a terminal of {@code device}. That makes no command safer. */
+    /** Activates the original model plus one load at a terminal of {@code device}. That can end the isolation of a hold. */
     private void addLoad(Grid.Point device) {
         String node = context.grid().getNodeId(device.node2());
         ObjectNode model = context.model().deepCopy();

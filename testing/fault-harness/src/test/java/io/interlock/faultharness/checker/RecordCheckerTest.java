@@ -318,6 +318,19 @@ class RecordCheckerTest {
         assertViolation(expected);
     }
 
+    /** The load is added in second 2, and another model replaces it in second {@code removalTime}. */
+    @ParameterizedTest
+    @CsvSource({"b3, 20,", "b1, 20, TAGS", "b3, 4, TAGS", "b3, 5.5,"})
+    void countsTheLoadOfAModelUpdateInTheZoneOfAHold(String loadNode, double removalTime, Promise expected)
+            throws IOException {
+        run.addObservation(new RecordedObservation.ModelChange(loadNode, toNanos(1), toNanos(2)));
+        run.addObservation(new RecordedObservation.ModelChange("c", toNanos(removalTime - 0.1), toNanos(removalTime)));
+        run.createResource(3, "operator2", "/v1/tags", Map.of("kind", "HOLD", "node", "b2"), "t1");
+        run.decideClose(5, "DISPATCHED", "B.Q9", "p1");
+        run.startClosing(6, "p1", "B.Q9");
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({"5.5,", "3.5,", "2.5, NO_ACCIDENTS"})
     void excusesInStormOnlyTripsThatTheDispatchCouldNotKnow(double tripTime, Promise expected) throws IOException {
