@@ -4,7 +4,6 @@ The patches in `patches/` are not part of the product. Delete each once it is ap
 
 | Patch | Bugs | State |
 | --- | --- | --- |
-| `opening-delivery.patch` | core-16, field-4, -7, -10, -11, proxy-3, -4, -23, -24 | Its 19 Java tests pass, and 18 failed without it. No real case was run again, and it lacks documents. `StationWatermark` needs a second reader, because a mistake there reports an old value as fresh. A close can still go to a dead gateway. |
 | `console.patch` | console-1 onwards | Work in progress. |
 
 Not attempted:

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.asdu.Asdu;
@@ -22,6 +23,8 @@ import io.interlock.transport.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +158,86 @@ class Iec104AddressingTest extends AbstractIec104Test {
         runForMs(1000);
 
         assertThat(leader.getPassedPositions("A")).hasSize(expectedCount);
+    }
+
+    @Test
+    void ignoresASilentCommonAddressWithoutAPointInTheModel() {
+        isSecondAddressSilent = true;
+        dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.NEW,double,6,1", STATION_A);
+        runUntil(station::isStarted);
+        runForMs(200);
+        assertThat(leader.isLinkUp("A")).isTrue();
+        assertStaysFresh("A", 20_000);
+    }
+
+    @Test
+    void reportsAnOverdueCommonAddressAsUnknownUntilItAnswers() {
+        dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double,6,1", STATION_A);
+        runUntil(() -> leader.isLinkUp("A"));
+        isSecondAddressSilent = true;
+        runForMs(10_000);
+        assertStaysFresh("A", 10_000);
+        assertThat(leader.getValues("A.Q1")).containsExactly(CLOSED, PointValue.BAD_QUALITY);
+        isSecondAddressSilent = false;
+        runForMs(12_000);
+        assertThat(leader.getValues("A.Q1")).endsWith(CLOSED);
+    }
+
+    @Test
+    void reportsNoValueOfALateReplyUnderTheWatermarkOfAnotherAddress() {
+        delaySecondAddress(List.of(DOUBLE_ON).iterator());
+        dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double,6,1", STATION_A);
+        runForMs(6000);
+        assertThat(leader.getValues("A.Q1")).containsExactly(PointValue.BAD_QUALITY);
+        runUntil(() -> leader.getValues("A.Q1").contains(CLOSED));
+        assertThat(leader.getAgeMs("A")).isGreaterThanOrEqualTo(3000);
+    }
+
+    @Test
+    void reportsAPositionThatOnlyALateReplyShowedAsPassed() {
+        delaySecondAddress(List.of(DOUBLE_OFF).iterator());
+        dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double,6,1", STATION_A);
+        runUntil(() -> leader.getValues("A.Q1").contains(CLOSED));
+        assertThat(leader.getValues("A.Q1")).doesNotContain(OPEN);
+        assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN);
+    }
+
+    /** Common address 6 answers each poll after 3 s, with the next of {@code firstStates} and then as closed. */
+    private void delaySecondAddress(Iterator<Integer> firstStates) {
+        station.interrogationHandler = request -> {
+            if (request.commonAddress() == FakeOutstation.COMMON_ADDRESS) {
+                station.answerInterrogation(request);
+            } else {
+                int state = firstStates.hasNext() ? firstStates.next() : DOUBLE_ON;
+                station.confirmRequest(request);
+                station.sendAsduLater(
+                        Asdu.of(
+                                AsduType.M_DP_NA_1,
+                                Cause.INTERROGATED,
+                                6,
+                                List.of(new InformationObject(1, state, 0, 0))),
+                        3000);
+                station.sendAsduLater(request.createReply(Cause.ACTIVATION_TERMINATION, false), 4000);
+            }
+        };
+    }
+
+    @Test
+    void pollsEveryCommonAddressWhenTheSendWindowIsFull() {
+        Map<Integer, Integer> pollCounts = new HashMap<>();
+        StringBuilder pointList = new StringBuilder(HEADER);
+        for (int address = 1; address <= 30; address++) {
+            pointList.append("A,A.P%d,double,%d,1\n".formatted(address, address));
+            pollCounts.put(address, 0);
+        }
+        station.lagMs = 800;
+        station.interrogationHandler = request -> {
+            pollCounts.merge(request.commonAddress(), 1, Integer::sum);
+            station.sendAsdu(request.createReply(Cause.ACTIVATION_TERMINATION, false));
+        };
+        dialStations(pointList.toString(), STATION_A);
+        runForMs(20_000);
+        assertThat(pollCounts.values()).allMatch(count -> count >= 5);
     }
 
     @Test

@@ -135,7 +135,12 @@ public final class Decider {
 
     /** Emits the part of {@code batch} that is new and valid, if any. */
     public TelemetryResult decideTelemetry(TelemetryBatch batch) {
-        unconfirmedGateways.remove(batch.gateway());
+        // The leader itself submits the loss of a single link, which confirms none of the gateway's other links.
+        if (batch.hasAllLinks()
+                || batch.linksDown().isEmpty()
+                || !batch.reports().isEmpty()) {
+            unconfirmedGateways.remove(batch.gateway());
+        }
 
         return new TelemetryFilter(state, telemetryProgress, batch.gateway(), logTimeMs, this::emitEntry)
                 .filterBatch(batch);

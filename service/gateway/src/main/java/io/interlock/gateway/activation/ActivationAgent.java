@@ -120,7 +120,7 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     private void checkSilence() {
-        if (channel != null && channel.isBlockingStation()) {
+        if (channel != null && (channel.isBlockingStation() || channel.isAwaitingCatalog())) {
             lastAsduNs = loop.getMonotonicTimeNs();
         } else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
             setPhase(Phase.SILENT);

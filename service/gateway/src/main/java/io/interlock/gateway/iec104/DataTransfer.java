@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
@@ -25,9 +26,19 @@ import org.jspecify.annotations.Nullable;
 final class DataTransfer {
     private static final long RELAYED_REPLY_TIMEOUT_NS = SECONDS.toNanos(8);
 
+    /** The longest round trip at which readings can stay fresh. */
+    private static final long MAX_ROUND_TRIP_NS = MILLISECONDS.toNanos(StationLink.MAX_AGE_MS / 2);
+
+    /** Exceeds the transmission time of one frame at 9.6 kbit/s. */
+    private static final long MAX_REPLY_GAP_NS = MILLISECONDS.toNanos(300);
+
     private final Map<String, StationReadings> stationsById = new LinkedHashMap<>();
     private final Map<Integer, Poller> pollersByCommonAddress = new LinkedHashMap<>();
     private final Map<StationReadings, Set<Poller>> pollersByStation = new LinkedHashMap<>();
+
+    /** Ordered by the last poll, oldest first, so that a full send window starves no common address. */
+    private final List<Poller> pollQueue = new ArrayList<>();
+
     private final List<OverflowSignal> overflowSignals = new ArrayList<>();
     private final List<StationClockSetter> clockSetters = new ArrayList<>();
     private final RequestSender sender;
@@ -100,6 +111,12 @@ final class DataTransfer {
         }
     }
 
+    void requestEarlyPolls(String stationId, long nowNs) {
+        pollersByStation
+                .getOrDefault(stationsById.get(stationId), Set.of())
+                .forEach(poller -> poller.scheduleEarlyPoll(nowNs));
+    }
+
     /** Makes {@code request} of another master replace the next poll or, if it covers other points, wait for the current one. */
     void acceptRelayedInterrogation(Asdu request) {
         Poller poller = pollersByCommonAddress.get(request.commonAddress());
@@ -140,16 +157,27 @@ final class DataTransfer {
             poller.advancePoll(nowNs);
         }
         sendWaitingInterrogation(nowNs);
-        if (waitingInterrogation != null && waitingInterrogation.isBroadcast()) {
+        if (waitingInterrogation != null && waitingInterrogation.isBroadcast() && !isAwaitingSilentAddress(nowNs)) {
             // Overlapping polls of several common addresses could delay it forever.
             return;
         }
         boolean isStationBusy = isSelectOutstanding
                 || waitingInterrogation != null
                 || (relayedInterrogation != null && nowNs - relayedSendTimeNs < RELAYED_REPLY_TIMEOUT_NS);
-        for (Poller poller : pollersByCommonAddress.values()) {
-            poller.startPollIfDue(isStationBusy, nowNs);
+        int index = 0;
+        for (int remainingCount = pollQueue.size(); remainingCount > 0; remainingCount--) {
+            if (pollQueue.get(index).startPollIfDue(isStationBusy, nowNs)) {
+                pollQueue.add(pollQueue.remove(index));
+            } else {
+                index++;
+            }
         }
+    }
+
+    private boolean isAwaitingSilentAddress(long nowNs) {
+        return latestAnsweredSendTimeNs != null
+                && nowNs - lastReplyActivityNs > MAX_REPLY_GAP_NS
+                && pollQueue.stream().anyMatch(poller -> poller.isUnansweredFor(MAX_ROUND_TRIP_NS, nowNs));
     }
 
     /** A station that serves one interrogation at a time would reject it because of a poll. */
@@ -160,6 +188,11 @@ final class DataTransfer {
         }
         Poller poller = pollersByCommonAddress.get(request.commonAddress());
         Collection<Poller> pollers = pollersByCommonAddress.values();
+        if (request.isBroadcast() && latestAnsweredSendTimeNs != null) {
+            for (Poller addressed : pollers) {
+                addressed.expireOvertakenPoll(latestAnsweredSendTimeNs, nowNs);
+            }
+        }
         if (request.isBroadcast()
                 ? pollers.stream().anyMatch(Poller::isPolling)
                 : poller != null && poller.isOutstanding()) {
@@ -229,7 +262,7 @@ final class DataTransfer {
         });
         for (Poller poller : pollersByCommonAddress.values()) {
             if (poller.isOverdue(nowNs)) {
-                if (!hasResponsiveStation(nowNs)) {
+                if (pollQueue.stream().noneMatch(other -> other.isResponsive(nowNs))) {
                     throw new InvalidInputException(requireNonNull(poller.describeProblem(nowNs)));
                 }
                 poller.sendProbe(nowNs);
@@ -293,12 +326,6 @@ final class DataTransfer {
                 && relayedInterrogation.objects().getFirst().value() == qualifier;
     }
 
-    private boolean hasResponsiveStation(long nowNs) {
-        return pollersByStation.values().stream()
-                .anyMatch(pollers ->
-                        !pollers.isEmpty() && pollers.stream().allMatch(poller -> poller.isResponsive(nowNs)));
-    }
-
     private static boolean isCommandedByGateway(ConfiguredStation station, Asdu response) {
         return !station.settings().isShadow()
                 && station.points().stream()
@@ -334,13 +361,15 @@ final class DataTransfer {
         long intervalNs = settings.interrogationIntervalMs() == null
                 ? driver.interrogationIntervalNs()
                 : MILLISECONDS.toNanos(settings.interrogationIntervalMs());
-        return new Poller(
+        Poller poller = new Poller(
                 sender,
                 commonAddress,
                 settings,
                 new PollSchedule(sender, driver.random(), intervalNs, nowNs),
                 sendTimeNs -> applyPoll(commonAddress, sendTimeNs),
                 nowNs);
+        pollQueue.add(poller);
+        return poller;
     }
 
     private void applyPoll(int commonAddress, long sendTimeNs) {

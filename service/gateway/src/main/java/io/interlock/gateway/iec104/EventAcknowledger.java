@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.iec104.link.LinkLayer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -22,6 +24,9 @@ final class EventAcknowledger {
     private final DiagnosisReporter reporter;
     private final Executor connectionExecutor;
     private final boolean isProxied;
+
+    /** The unacknowledged frames that changed a point, in ascending order. */
+    private final Deque<Long> changeFrameIndexes = new ArrayDeque<>();
 
     private long firstReportedFrameIndex = NO_FRAME;
     private long firstUnreportedFrameIndex = NO_FRAME;
@@ -44,8 +49,13 @@ final class EventAcknowledger {
 
     /** Call it after the monitors have processed each I-frame, and before anything is sent. */
     void acceptFrame(long nowNs) {
+        boolean hasChange = false;
         for (StationMonitor monitor : monitors) {
-            if (monitor.pollChange() && firstUnreportedFrameIndex == NO_FRAME) {
+            hasChange |= monitor.pollChange();
+        }
+        if (hasChange) {
+            changeFrameIndexes.add(link.getReceivedCount() - 1);
+            if (firstUnreportedFrameIndex == NO_FRAME) {
                 firstUnreportedFrameIndex = link.getReceivedCount() - 1;
                 firstUnreportedTimeNs = nowNs;
             }
@@ -69,8 +79,14 @@ final class EventAcknowledger {
             firstReportedFrameIndex = NO_FRAME;
             firstUnreportedFrameIndex = NO_FRAME;
         }
+        // An event whose acknowledgement t2 has forced no longer delays that of later frames.
+        long firstWithheldIndex = Math.max(
+                link.getAcknowledgedReceiveCount(), Math.min(firstReportedFrameIndex, firstUnreportedFrameIndex));
+        while (!changeFrameIndexes.isEmpty() && changeFrameIndexes.getFirst() < firstWithheldIndex) {
+            changeFrameIndexes.removeFirst();
+        }
         link.limitAcknowledgement(
-                Math.min(link.getReceivedCount(), Math.min(firstReportedFrameIndex, firstUnreportedFrameIndex)));
+                changeFrameIndexes.isEmpty() ? link.getReceivedCount() : changeFrameIndexes.getFirst());
         if (!isAwaitingCommit
                 && firstUnreportedFrameIndex != NO_FRAME
                 && (link.isAcknowledgementDue() || nowNs - firstUnreportedTimeNs >= REPORT_DELAY_NS)) {

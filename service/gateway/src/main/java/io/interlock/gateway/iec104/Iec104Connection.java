@@ -139,6 +139,16 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public void requestWatermark(String station) {
+        loop.execute(() -> runIfOpen(() -> transfer.requestEarlyPolls(station, loop.getMonotonicTimeNs())));
+    }
+
+    @Override
+    public boolean isAwaitingCatalog() {
+        return !cluster.hasCatalog();
+    }
+
+    @Override
     public void startTransfer() {
         if (startRequestTimeNs == null) {
             startRequestTimeNs = loop.getMonotonicTimeNs();

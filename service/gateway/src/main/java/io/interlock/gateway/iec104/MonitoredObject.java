@@ -127,7 +127,7 @@ final class MonitoredObject {
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue, long nowNs) {
         boolean wasChange = latestEvent.isChange();
-        boolean isInBacklog = station.recordEvent(nowNs);
+        boolean isInBacklog = station.recordEvent(getCommonAddress(), nowNs);
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
             publishEventPosition();
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));

@@ -70,6 +70,14 @@ final class PollSchedule {
         isUrgent = true;
     }
 
+    /** Like {@link #requestEarlyPoll}, for a caller that no frame or timer follows. */
+    void scheduleEarlyPoll(long nowNs) {
+        if (!isUrgent) {
+            isUrgent = true;
+            sender.scheduleTimer(earliestTimeNs - nowNs);
+        }
+    }
+
     void recordRequest(long nowNs) {
         sendTimeNs = nowNs;
         dueTimeNs = nowNs + intervalNs;

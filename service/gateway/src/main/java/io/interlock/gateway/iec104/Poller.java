@@ -99,11 +99,30 @@ final class Poller {
         }
     }
 
-    void startPollIfDue(boolean isStationBusy, long nowNs) {
+    /** Returns true if it has sent a poll. */
+    boolean startPollIfDue(boolean isStationBusy, long nowNs) {
         if (phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isStationBusy, nowNs)) {
             phase = Phase.REQUESTED;
             isBroadcast = false;
             sendRequest(nowNs);
+            return true;
+        }
+        return false;
+    }
+
+    void scheduleEarlyPoll(long nowNs) {
+        schedule.scheduleEarlyPoll(nowNs);
+    }
+
+    /** Returns true if the outstanding poll has had no response for more than {@code durationNs}. */
+    boolean isUnansweredFor(long durationNs, long nowNs) {
+        return phase == Phase.REQUESTED && earlyValues.isEmpty() && nowNs - getSendTimeNs() > durationNs;
+    }
+
+    /** Times the poll out early if a later one has overtaken it, and its reply could no longer be fresh. */
+    void expireOvertakenPoll(long answeredSendTimeNs, long nowNs) {
+        if (isUnansweredFor(MAX_AGE_NS, nowNs) && answeredSendTimeNs - getSendTimeNs() > 0) {
+            phase = Phase.TIMED_OUT;
         }
     }
 
@@ -275,6 +294,9 @@ final class Poller {
         }
         if (rejection != null) {
             return rejection;
+        }
+        if (phase == Phase.IDLE && !sender.isWindowOpen()) {
+            return "waits for the send window; raise k in the link settings";
         }
         boolean hasReply = phase == Phase.CONFIRMED || !earlyValues.isEmpty();
         if (schedule.isTooSlow()

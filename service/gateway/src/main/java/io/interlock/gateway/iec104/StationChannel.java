@@ -30,5 +30,8 @@ public interface StationChannel {
     /** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
     boolean isBlockingStation();
 
+    /** Returns true if the connection sends no polls yet, because the gateway has no catalog. */
+    boolean isAwaitingCatalog();
+
     void close(String reason);
 }

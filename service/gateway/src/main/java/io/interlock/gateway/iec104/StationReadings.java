@@ -1,5 +1,6 @@
 package io.interlock.gateway.iec104;
 
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,9 +9,9 @@ import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
+import io.interlock.gateway.stream.RawValue;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,15 +35,19 @@ final class StationReadings {
     private final List<Point> points = new ArrayList<>();
     private final Map<String, Point> pointsById = new HashMap<>();
     private final List<MonitoredObject> objects = new ArrayList<>();
-    private final Map<Integer, Long> pollTimesNsByCommonAddress = new HashMap<>();
     private final Map<String, IntConsumer> valueListenersByPoint = new HashMap<>();
-    private final int commonAddressCount;
+
+    /** The raw values that {@link #getReportedValue} replaces. Such a position is reported when the switch leaves it. */
+    private final Map<Integer, Integer> withheldValuesByIndex = new HashMap<>();
+
+    private final List<Integer> commonAddresses;
+    private StationWatermark watermark;
     private ChangeStream stream;
     private long lastPollStationClockMs;
     private @Nullable String pointProblem;
 
-    /** When the last event arrived that preceded the first poll of a stream, until the station is idle. */
-    private @Nullable Long lastEarlyEventNs;
+    /** By common address, when the last event arrived that preceded the first poll, until the station is idle. */
+    private final Map<Integer, Long> earlyEventTimesNs = new HashMap<>();
 
     /** A switch or sensor with its object; or, for a pair, the closed and the open contact. */
     private record Point(PointAddress addresses, List<MonitoredObject> objects) {
@@ -62,7 +67,8 @@ final class StationReadings {
         this.monitor = monitor;
         this.idleDetector = idleDetector;
         this.streamFactory = streamFactory;
-        commonAddressCount = monitor.getStation().listPolledCommonAddresses().size();
+        commonAddresses = monitor.getStation().listPolledCommonAddresses();
+        watermark = createWatermark();
         for (PointAddress row : monitor.getStation().points()) {
             if (row.type().isInModel()) {
                 Point point = new Point(
@@ -110,7 +116,18 @@ final class StationReadings {
     }
 
     int getRawValue(String pointId) {
-        return requireNonNull(pointsById.get(pointId)).getRawValue();
+        return getReportedValue(requireNonNull(pointsById.get(pointId)));
+    }
+
+    /** Returns the raw value of {@code point}, but no known one unless the watermark covers its common address. */
+    private int getReportedValue(Point point) {
+        int rawValue = point.getRawValue();
+        boolean isSensor = point.addresses().type().isSensor();
+        boolean isUnknown =
+                rawValue == RawValue.UNCONFIRMED || (!isSensor && rawValue == SWITCH_STATE_INTERMEDIATE_VALUE);
+        return isUnknown || !watermark.isExcluded(point.addresses().commonAddress())
+                ? rawValue
+                : RawValue.getBadQuality(isSensor);
     }
 
     /** Returns a test for whether switch {@code pointId} has reported the position, however briefly, since this call. */
@@ -147,21 +164,32 @@ final class StationReadings {
 
     void publishPoint(int index) {
         Point point = points.get(index);
+        int rawValue = point.getRawValue();
+        int reportedValue = getReportedValue(point);
+        Integer withheldValue = reportedValue == rawValue
+                ? withheldValuesByIndex.remove(index)
+                : withheldValuesByIndex.put(index, rawValue);
+        if (withheldValue != null && withheldValue != rawValue) {
+            stream.appendPassedValue(index, withheldValue, false);
+        }
         IntConsumer listener = valueListenersByPoint.get(point.addresses().point());
         if (listener != null) {
-            listener.accept(point.getRawValue());
+            listener.accept(reportedValue);
         }
-        stream.appendUpdate(index, point.getRawValue());
+        stream.appendUpdate(index, reportedValue);
     }
 
     /**
      * Records an event, and returns true if it may be older than the first reply of the stream. After a connection or
      * an overflow, that reply can overtake any number of queued events, of which the first ones arrive before it.
      */
-    boolean recordEvent(long nowNs) {
+    boolean recordEvent(int commonAddress, long nowNs) {
         if (!hasWatermark()) {
-            lastEarlyEventNs = nowNs;
+            commonAddresses.forEach(address -> earlyEventTimesNs.put(address, nowNs));
+        } else if (watermark.isExcluded(commonAddress)) {
+            earlyEventTimesNs.put(commonAddress, nowNs);
         }
+        Long lastEarlyEventNs = earlyEventTimesNs.get(commonAddress);
         return lastEarlyEventNs != null && nowNs - lastEarlyEventNs < MAX_INITIAL_BACKLOG_NS;
     }
 
@@ -172,23 +200,21 @@ final class StationReadings {
         }
     }
 
-    /** Records a complete poll. The station is as fresh as the oldest poll of its common addresses. */
+    /** Records a complete poll. */
     void advanceWatermark(int commonAddress, long sendTimeNs, LongUnaryOperator toStationClockMs) {
-        pollTimesNsByCommonAddress.put(commonAddress, sendTimeNs);
+        watermark.recordPoll(commonAddress, sendTimeNs);
         lastPollStationClockMs = toStationClockMs.applyAsLong(sendTimeNs);
         RecentCommands recentCommands = monitor.getRecentCommands();
         recentCommands.applyPoll(sendTimeNs, command -> showsEndOfCommand(command, commonAddress));
         stream.setInheritedPendingDevices(
                 recentCommands.listDevicesBefore(stream.getHeader().incarnation()));
-        if (hasWatermark()) {
-            long freshAtNs = Collections.min(pollTimesNsByCommonAddress.values());
+        Long freshAtNs = watermark.getTimeNs();
+        if (freshAtNs != null) {
             stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
         }
         if (idleDetector.wasIdleAt(sendTimeNs)) {
             objects.forEach(object -> object.recordEmptyQueue(sendTimeNs));
-            if (lastEarlyEventNs != null && sendTimeNs - lastEarlyEventNs >= MIN_INITIAL_BACKLOG_NS) {
-                lastEarlyEventNs = null;
-            }
+            earlyEventTimesNs.values().removeIf(eventTimeNs -> sendTimeNs - eventTimeNs >= MIN_INITIAL_BACKLOG_NS);
         }
         monitor.recordAnsweredRequest(sendTimeNs);
         monitor.publishEvents();
@@ -207,17 +233,33 @@ final class StationReadings {
     }
 
     boolean hasWatermark() {
-        return pollTimesNsByCommonAddress.size() == commonAddressCount;
+        return watermark.getTimeNs() != null;
     }
 
     /** Makes the station unknown until it has been polled again. The skipped sequence number marks the lost events. */
     void discardReadings() {
         objects.forEach(MonitoredObject::resetValue);
-        pollTimesNsByCommonAddress.clear();
+        watermark = createWatermark();
         ChangeStream previous = stream;
         stream = streamFactory.apply(previous.getSequence() + 1, createImage());
         monitor.recordStreamStart(stream);
         stream.inheritCommands(previous);
+    }
+
+    private StationWatermark createWatermark() {
+        return new StationWatermark(
+                commonAddresses,
+                this::hasCatalogPoint,
+                address -> findPointIndexes(address).forEach(this::publishPoint));
+    }
+
+    private boolean hasCatalogPoint(int commonAddress) {
+        return findPointIndexes(commonAddress).anyMatch(stream::isInCatalog);
+    }
+
+    private IntStream findPointIndexes(int commonAddress) {
+        return IntStream.range(0, points.size())
+                .filter(index -> points.get(index).addresses().commonAddress() == commonAddress);
     }
 
     private PointImage createImage() {

@@ -200,6 +200,10 @@ public final class ChangeStream {
         inheritedPendingDevices = devices;
     }
 
+    public synchronized boolean isInCatalog(int index) {
+        return image.isInCatalog(index);
+    }
+
     /** Returns true if two raw values of point {@code index} mean the same to decisions. */
     public synchronized boolean isEquivalent(int index, int rawValue, int otherRawValue) {
         return image.classifyValue(index, rawValue) == image.classifyValue(index, otherRawValue);

@@ -92,6 +92,10 @@ public final class PointImage {
         return isEquivalent;
     }
 
+    boolean isInCatalog(int index) {
+        return isInCatalog[index];
+    }
+
     int getRawValue(int index) {
         return rawValues[index];
     }

@@ -6,6 +6,9 @@ import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 public interface StationSession {
     void deliverCommand(DeliverCommand delivery);
 
+    /** Advances the watermark of {@code station} early, if the protocol's regular interval is long. */
+    default void requestWatermark(String station) {}
+
     /** Records a problem that does not end the session, and reports it to the station if the protocol allows. */
     void reportProblem(String message);
 

@@ -125,6 +125,8 @@ final class ActiveStreams {
         ChangeStream stream = streamsByStation.get(station);
         if (stream != null) {
             stream.requestSnapshot();
+            // The leader adopts another epoch only with a watermark that is later than the applied data.
+            stream.getSession().requestWatermark(station);
         }
     }
 

@@ -14,6 +14,8 @@ import io.interlock.transport.Framing;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import io.interlock.transport.Reconnector;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,21 +29,25 @@ final class ReplicaConnection implements ConnectionHandler {
 
     private final String id;
     private final Uplink uplink;
+    private final EventLoop loop;
+    private final Deque<Long> keepAliveSendTimesNs = new ArrayDeque<>();
+    private long roundTripMs;
     private @Nullable Connection connection;
     private boolean isFailureLogged;
     private int idleCheckCount;
     private int formatLevel = FormatLevel.OLDEST;
 
-    ReplicaConnection(String id, Uplink uplink) {
+    ReplicaConnection(String id, Uplink uplink, EventLoop loop) {
         this.id = id;
         this.uplink = uplink;
+        this.loop = loop;
     }
 
     String getId() {
         return id;
     }
 
-    Cancellable startDialing(EventLoop loop, Network network, String address) {
+    Cancellable startDialing(Network network, String address) {
         return Reconnector.start(
                 network,
                 loop,
@@ -65,6 +71,13 @@ final class ReplicaConnection implements ConnectionHandler {
         }
     }
 
+    void sendKeepAlive() {
+        if (connection != null) {
+            keepAliveSendTimesNs.add(loop.getMonotonicTimeNs());
+            sendMessage(new GatewayToReplica.KeepAlive(roundTripMs));
+        }
+    }
+
     /** Replaces a connection whose keep-alives get no reply, before a failover depends on it. */
     void checkIdleTimeout() {
         if (connection != null && ++idleCheckCount > MAX_IDLE_CHECKS) {
@@ -83,6 +96,8 @@ final class ReplicaConnection implements ConnectionHandler {
         connection = openedConnection;
         formatLevel = FormatLevel.OLDEST;
         isFailureLogged = false;
+        keepAliveSendTimesNs.clear();
+        roundTripMs = 0;
         idleCheckCount = 0;
     }
 
@@ -92,6 +107,9 @@ final class ReplicaConnection implements ConnectionHandler {
         ReplicaToGateway message = BinaryCodec.decode(payload, ReplicaToGateway.class);
         // A catalog is encoded in advance, and states no level.
         formatLevel = Math.max(formatLevel, MessageCodec.readAcceptedLevel(payload));
+        if (message instanceof ReplicaToGateway.KeepAliveReply && !keepAliveSendTimesNs.isEmpty()) {
+            roundTripMs = TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicTimeNs() - keepAliveSendTimesNs.removeFirst());
+        }
         uplink.onMessage(this, message);
     }
 

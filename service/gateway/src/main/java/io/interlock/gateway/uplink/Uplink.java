@@ -12,7 +12,6 @@ import io.interlock.gateway.stream.LogClock;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.CatalogRequest;
-import io.interlock.protocol.gateway.GatewayToReplica.KeepAlive;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -102,9 +101,9 @@ public final class Uplink implements LeaderChannel {
     /** Dials the replicas. Call it on the event loop. */
     public void start(Network network, Map<String, String> addressesByReplica, long batchIntervalNs) {
         new TreeMap<>(addressesByReplica).forEach((replicaId, address) -> {
-            ReplicaConnection replica = new ReplicaConnection(replicaId, this);
+            ReplicaConnection replica = new ReplicaConnection(replicaId, this, loop);
             replicas.add(replica);
-            tasks.add(replica.startDialing(loop, network, address));
+            tasks.add(replica.startDialing(network, address));
         });
         lastProgressNs = loop.getMonotonicTimeNs();
         tasks.add(loop.schedulePeriodically(batchIntervalNs, this::flushIfDue));
@@ -318,7 +317,7 @@ public final class Uplink implements LeaderChannel {
             lastProgressNs = nowNs;
             replicas.forEach(replica -> replica.close("the leader made no progress within the timeout"));
         } else {
-            replicas.forEach(replica -> replica.sendMessage(new KeepAlive()));
+            replicas.forEach(ReplicaConnection::sendKeepAlive);
             replicas.stream()
                     .filter(replica -> leader == null || !leader.connection.equals(replica))
                     .forEach(ReplicaConnection::checkIdleTimeout);

@@ -30,8 +30,13 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
-    /** Sent to every replica, which answers it, so that both ends detect a half-open connection. */
-    record KeepAlive() implements GatewayToReplica {}
+    /**
+     * Sent to every replica, which answers it, so that both ends detect a half-open connection.
+     *
+     * @param roundTripMs that of the last answered keep-alive on this connection, or 0 if unknown
+     */
+    record KeepAlive(
+            @SinceLevel(value = 4, omittable = true) long roundTripMs) implements GatewayToReplica {}
 
     /**
      * Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}.

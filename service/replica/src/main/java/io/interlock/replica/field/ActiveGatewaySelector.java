@@ -56,6 +56,9 @@ final class ActiveGatewaySelector {
 
         boolean isGatewayResponsive(String gateway);
 
+        /** Returns whether the round trip from {@code gateway} to the leader stays long, while that of {@code standby} is short. */
+        boolean hasSlowerUplink(String gateway, String standby);
+
         /** Returns whether {@code standby} has only just reached the leader, so that the active gateway may be about to. */
         boolean isAwaitingGateway(String station, String standby);
 
@@ -154,9 +157,12 @@ final class ActiveGatewaySelector {
         }
     }
 
-    /** A stale station whose data still flows has a busy link, which a takeover would only load further. */
+    /** A stale station whose data still flows has a busy link, which a takeover would only load further, unless the delay is in the gateway's uplink. */
     private boolean hasFailed(Member active) {
-        return (active.phase == Phase.SILENT || !environment.isGatewayResponsive(active.gateway))
+        Member standby = findStandbyMember();
+        return (active.phase == Phase.SILENT
+                        || !environment.isGatewayResponsive(active.gateway)
+                        || (standby != null && environment.hasSlowerUplink(active.gateway, standby.gateway)))
                 && stations.stream().noneMatch(environment::isStationFresh);
     }
 

@@ -7,6 +7,7 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ActiveGatewaySelector}s of one term, and their connection to the leader's state and gateways. */
@@ -35,23 +37,39 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final EventLoop loop;
     private final Sequencer sequencer;
     private final Map<String, GatewaySession> sessionByGateway;
-    private final long startNs;
+    private final StreamSelector streams;
+
     private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
     private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
     private final Map<Recipient, List<String>> unsentStations = new LinkedHashMap<>();
+
+    /** When an opening ended the wait for each station's active gateway of the previous term. */
+    private final Map<String, Long> abandonTimesNsByStation = new HashMap<>();
+
+    private long startNs;
 
     /** A session that has reported its connections, and has been responsive since {@code startNs}. */
     private record Contact(GatewaySession session, long startNs) {}
 
     private record Recipient(String gateway, boolean isActive) {}
 
-    ActiveGateways(EventLoop loop, Sequencer sequencer, Map<String, GatewaySession> sessionByGateway) {
+    ActiveGateways(
+            EventLoop loop, Sequencer sequencer, Map<String, GatewaySession> sessionByGateway, StreamSelector streams) {
         this.loop = loop;
         this.sequencer = sequencer;
         this.sessionByGateway = sessionByGateway;
-        startNs = loop.getMonotonicTimeNs();
+        this.streams = streams;
         sequencer.setUrgentRequestGate(this::admitOpening);
+    }
+
+    /** Call it when the leader is announced to the gateways. */
+    void startReportTimeout() {
+        startNs = loop.getMonotonicTimeNs();
+    }
+
+    StreamSelector getStreams() {
+        return streams;
     }
 
     void applyReport(String gateway, GatewayToReplica.ConnectionReport report) {
@@ -101,9 +119,21 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     @Override
+    public boolean hasSlowerUplink(String gateway, String standby) {
+        GatewaySession session = sessionByGateway.get(gateway);
+        GatewaySession standbySession = sessionByGateway.get(standby);
+        return session != null && standbySession != null && session.hasSlowerUplink(standbySession);
+    }
+
+    @Override
     public boolean isAwaitingGateway(String station, String standby) {
         Contact contact = contactsByGateway.get(standby);
         if (contact != null && loop.getMonotonicTimeNs() - contact.startNs() >= REPORT_TIMEOUT_NS) {
+            return false;
+        }
+        if (abandonTimesNsByStation.keySet().stream()
+                .anyMatch(abandoned ->
+                        Objects.equals(selectorsByStation.get(abandoned), selectorsByStation.get(station)))) {
             return false;
         }
         // The logged links cannot tell: a leader without a quorum loses every gateway.
@@ -144,11 +174,29 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     /** Delays an opening while a standby starts, or while a fresh station changes its stream. Others are admitted at once. */
     private void admitOpening(Request request, Runnable admission) {
         String station = findStation(request);
+        if (station != null) {
+            abandonUnreachableGateway(station);
+        }
         Long changeStartNs = station == null || isDeliverable(station) ? null : startStreamChange(station);
         if (station != null && changeStartNs != null) {
             admitWhenDeliverable(station, admission, changeStartNs + MAX_OPENING_DELAY_NS);
         } else {
             admission.run();
+        }
+    }
+
+    /**
+     * Logs the loss of the active gateway's link to {@code station} if that gateway has no session. A new leader
+     * otherwise keeps the link for a while, and would bind a command to a connection that it cannot reach.
+     */
+    private void abandonUnreachableGateway(String station) {
+        StationLink link = findLink(station);
+        String gateway = link == null ? null : link.activeGateway();
+        if (gateway != null && !sessionByGateway.containsKey(gateway)) {
+            abandonTimesNsByStation.put(station, loop.getMonotonicTimeNs());
+            streams.abandonAppliedStream(gateway, station);
+            sequencer.submitTelemetry(
+                    new TelemetryBatch(gateway, List.of(), List.of(), List.of(station), false), () -> {});
         }
     }
 
@@ -158,7 +206,10 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         ActiveGatewaySelector selector = selectorsByStation.get(station);
         Long activationNs = selector == null ? null : selector.startForOpening(nowNs);
         flushActivations();
-        return isStationFresh(station) ? Long.valueOf(nowNs) : activationNs;
+        if (isStationFresh(station)) {
+            return nowNs;
+        }
+        return activationNs == null ? abandonTimesNsByStation.get(station) : activationNs;
     }
 
     /** Readings stay fresh for a while after the stream that could carry a command has ended. */

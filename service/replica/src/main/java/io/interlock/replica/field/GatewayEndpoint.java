@@ -61,6 +61,10 @@ public final class GatewayEndpoint {
     private final Map<String, ReplicaToGateway.DeliverCommand> unresolvedCommands = new LinkedHashMap<>();
 
     private @Nullable Leadership leadership;
+
+    /** Exists before {@link #leadership}, because a new leader decides openings before its first commit. */
+    private @Nullable ActiveGateways activeGateways;
+
     private @Nullable CatalogProvider cachedCatalog;
     private long nextProblemLogNs;
     private long heartbeatsWithoutContact = ISOLATED_HEARTBEATS;
@@ -103,19 +107,22 @@ public final class GatewayEndpoint {
     public void followSequencer(Sequencer sequencer) {
         sequencer.getSpeculativeState().getUnresolvedCommands().forEach(this::addCommand);
         sequencer.setCommitListener(this::handleCommit);
+        StreamSelector streams = new StreamSelector(
+                station -> sequencer.getSpeculativeState().findEpochInUse(station),
+                station -> sequencer.getSpeculativeState().listLinkedGateways(station),
+                this::requestSnapshot);
+        activeGateways = new ActiveGateways(context.getLoop(), sequencer, sessionByGateway, streams);
     }
 
     /** Announces the leader. An entry of its term must be committed. */
     public void startLeading(Sequencer sequencer) {
+        requireNonNull(activeGateways).startReportTimeout();
         leadership = new Leadership(
                 sequencer,
                 getCurrentCatalog(),
-                new StreamSelector(
-                        station -> sequencer.getSpeculativeState().findEpochInUse(station),
-                        station -> sequencer.getSpeculativeState().listLinkedGateways(station),
-                        this::requestSnapshot),
+                activeGateways.getStreams(),
                 new StationDiagnoses(sequencer, sessionByGateway.values()),
-                new ActiveGateways(context.getLoop(), sequencer, sessionByGateway),
+                activeGateways,
                 new ProxyRequests(context, sequencer));
         initializeSessions(sessionByGateway.values());
     }
@@ -131,6 +138,7 @@ public final class GatewayEndpoint {
 
     public void stopLeading() {
         leadership = null;
+        activeGateways = null;
         unresolvedCommands.clear();
         sessionByGateway.values().forEach(GatewaySession::discardUncommittedBatches);
     }
@@ -195,7 +203,8 @@ public final class GatewayEndpoint {
 
     void handleMessage(GatewaySession session, GatewayToReplica message, int frameBytes) {
         heartbeatsWithoutContact = 0;
-        if (message instanceof GatewayToReplica.KeepAlive) {
+        if (message instanceof GatewayToReplica.KeepAlive keepAlive) {
+            session.recordRoundTrip(keepAlive.roundTripMs());
             session.sendMessage(new ReplicaToGateway.KeepAliveReply());
         } else if (leadership != null) {
             handleLeaderMessage(leadership, session, message, frameBytes);

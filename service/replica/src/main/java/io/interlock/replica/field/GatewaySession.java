@@ -2,6 +2,7 @@ package io.interlock.replica.field;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.core.api.StationLink;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.admission.TimeBudget;
 import io.interlock.transport.EventLoop;
@@ -29,6 +30,11 @@ final class GatewaySession {
     /** Bounds how long a gateway that is catching up delays the next request. */
     private static final long MAX_CREDIT_NS = MILLISECONDS.toNanos(50);
 
+    private static final long SLOW_ROUND_TRIP_MS = StationLink.MAX_AGE_MS / 2;
+
+    /** Keep-alives for 3 s, so that one pause of the leader or the gateway is no slow uplink. */
+    private static final int MIN_SLOW_ROUND_TRIPS = 6;
+
     private final GatewayEndpoint endpoint;
     private final EventLoop loop;
     private final TimeBudget timeBudget;
@@ -45,6 +51,8 @@ final class GatewaySession {
     private boolean isCatalogPending;
     private int silentIntervalCount;
     private long alarmReportId;
+    private long lastRoundTripMs;
+    private long slowRoundTripCount;
 
     GatewaySession(GatewayEndpoint endpoint, EventLoop loop, GatewayConnection connection, String gatewayId) {
         this.endpoint = endpoint;
@@ -129,6 +137,15 @@ final class GatewaySession {
     /** Returns false after the silence of two keep-alive intervals. */
     boolean isResponsive() {
         return silentIntervalCount <= MAX_RESPONSIVE_INTERVALS;
+    }
+
+    void recordRoundTrip(long roundTripMs) {
+        lastRoundTripMs = roundTripMs;
+        slowRoundTripCount = roundTripMs > SLOW_ROUND_TRIP_MS ? slowRoundTripCount + 1 : 0;
+    }
+
+    boolean hasSlowerUplink(GatewaySession other) {
+        return slowRoundTripCount >= MIN_SLOW_ROUND_TRIPS && other.lastRoundTripMs < SLOW_ROUND_TRIP_MS / 2;
     }
 
     boolean isReading() {

@@ -139,6 +139,13 @@ final class StreamSelector {
                 .collect(Collectors.toSet());
     }
 
+    /** Stops waiting for {@code gateway} to continue the applied stream of {@code station}, and selects a standby. */
+    void abandonAppliedStream(String gateway, String station) {
+        Selection selection = selectionByStation.computeIfAbsent(station, absent -> new Selection());
+        selection.gateway = requireNonNullElse(selection.gateway, gateway);
+        removeLink(gateway, station);
+    }
+
     void removeGateway(String gateway) {
         List.copyOf(selectionByStation.keySet()).forEach(station -> removeLink(gateway, station));
     }

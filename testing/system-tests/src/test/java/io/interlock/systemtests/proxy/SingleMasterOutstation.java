@@ -61,6 +61,14 @@ final class SingleMasterOutstation {
                 .addEarthingSwitch("EARTH", "bus", Position.OPEN);
     }
 
+    Session findSession(String gateway) {
+        return sessions.stream()
+                .filter(session ->
+                        !session.isClosed && session.connection.getPeer().id().equals(gateway))
+                .findFirst()
+                .orElseThrow();
+    }
+
     void closeConnections() {
         sessions.forEach(session -> session.connection.close("the outstation restarts"));
     }
