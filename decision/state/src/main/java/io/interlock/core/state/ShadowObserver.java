@@ -9,6 +9,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Action;
@@ -17,10 +18,13 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.supervision.AwaitedCommand;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +35,21 @@ public final class ShadowObserver {
     /** Exceeds the number of changes in one entry. */
     private static final long SEQUENCES_PER_VERSION = 1 << 22;
 
+    private static final Set<Reading> TRAVEL_READINGS =
+            EnumSet.of(Reading.INTERMEDIATE, Reading.FAULTY, Reading.UNCONFIRMED);
+
     private final InterlockState state;
     private final Map<String, Departure> departureByDevice = new HashMap<>();
 
     /** {@code sequence} orders the movements, and is equal on all replicas. */
     public record Result(long sequence, Observation observation) {}
 
-    private record Departure(Action action, List<Reason> reasons, long networkVersion) {}
+    /** Unless travel is reported, a reading that only suggests a departure is trusted until {@code expiryMs}. */
+    private record Departure(Action action, List<Reason> reasons, long networkVersion, long expiryMs) {
+        Departure withoutExpiry() {
+            return new Departure(action, reasons, networkVersion, Long.MAX_VALUE);
+        }
+    }
 
     private record Arrival(int device, int indexInEntry, Departure departure) {}
 
@@ -84,7 +96,8 @@ public final class ShadowObserver {
         private int remainingCheckCount;
         private int movementCount;
 
-        private record SwitchState(@Nullable Reading lastKnown, boolean isReported) {}
+        /** {@code mayBeTravelling} is false after a known position, and after a reading that says nothing about the position. */
+        private record SwitchState(@Nullable Reading lastKnown, boolean mayBeTravelling) {}
 
         EntryScan(int maxCheckCount) {
             remainingCheckCount = maxCheckCount;
@@ -115,18 +128,27 @@ public final class ShadowObserver {
                     point,
                     key -> new SwitchState(
                             state.getSupervision().findKnownValue(point, state.getTables()),
-                            !state.getTables().stations().getReported(point).isUnknown()));
+                            TRAVEL_READINGS.contains(
+                                    state.getTables().stations().getReported(point))));
             Reading origin = previous.lastKnown();
             boolean isKnown = value == PointValue.OPEN || value == PointValue.CLOSED;
             Reading current = value == PointValue.OPEN ? Reading.OPEN : Reading.CLOSED;
-            switchStates.put(point, new SwitchState(isKnown ? current : origin, isKnown));
+            boolean mayBeTravelling = value != null && TRAVEL_READINGS.contains(Reading.valueOf(value.name()));
+            switchStates.put(point, new SwitchState(isKnown ? current : origin, mayBeTravelling));
             String device = model.getPoints().getId(point);
             if (origin == null || (isKnown && current == origin)) {
                 departureByDevice.remove(device);
                 return;
             }
-            if (previous.isReported() && remainingCheckCount-- > 0) {
-                departureByDevice.put(device, checkDeparture(point, origin));
+            Departure earlier = departureByDevice.get(device);
+            boolean needsCheck =
+                    earlier == null ? !previous.mayBeTravelling() : earlier.expiryMs() < state.getLogTimeMs();
+            if (needsCheck && (isKnown || mayBeTravelling)) {
+                departureByDevice.compute(
+                        device, (key, outdated) -> remainingCheckCount-- > 0 ? checkDeparture(point, origin) : null);
+            }
+            if (value == PointValue.INTERMEDIATE) {
+                departureByDevice.computeIfPresent(device, (key, departure) -> departure.withoutExpiry());
             }
             if (isKnown) {
                 Departure departure = departureByDevice.remove(device);
@@ -142,7 +164,9 @@ public final class ShadowObserver {
             Action action = origin == Reading.OPEN ? Action.CLOSE : Action.OPEN;
             boolean synchronize =
                     state.getSupervision().getAwaitedCommands(definition.station(), state.getLogTimeMs()).stream()
-                            .anyMatch(command -> command.device().equals(definition.id()) && command.synchronize());
+                            .filter(command -> command.device().equals(definition.id()) && command.action() == action)
+                            .map(AwaitedCommand::synchronize)
+                            .reduce(false, (earlier, later) -> later);
             TopologyState topology = state.getTopology();
             Reading reading = topology.getReading(device);
             boolean isFresh =
@@ -158,7 +182,11 @@ public final class ShadowObserver {
                             .filter(reason -> reason.code() != ReasonCode.ADDRESS_UNVERIFIED)
                             .toList();
             topology.setReading(device, reading);
-            return new Departure(action, reasons, state.getVersion());
+            return new Departure(
+                    action,
+                    reasons,
+                    state.getVersion(),
+                    state.getLogTimeMs() + OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), false));
         }
     }
 }

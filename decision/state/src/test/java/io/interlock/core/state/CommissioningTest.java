@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PilotReport;
@@ -154,16 +155,33 @@ class CommissioningTest {
         assertThat(findWrongDeviceAlarm().points()).containsExactly("spare", "Q0");
     }
 
-    @Test
-    void withdrawsTheSuspicionWhenTheCommandedSwitchArrives() {
+    /** The operating window of the breaker is 12 s, and its travel may be hidden for 15 s more. */
+    @ParameterizedTest
+    @CsvSource({
+        "3, fresh, 61000",
+        "4, fresh, 26000",
+        "4, silent, 600000",
+        "4, INTERMEDIATE, 600000",
+        "4, BAD_QUALITY, 600000"
+    })
+    void withdrawsTheSuspicionWhenTheCommandedSwitchArrives(int formatLevel, String condition, long delayMs) {
+        interlock = new TestInterlock(MovementTest.MODEL, RuleModes.DEFAULTS, formatLevel);
+        interlock.connectStations();
         declareSetup("g1", true, false);
         verifyStation();
         Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.ACKNOWLEDGED);
         interlock.changePoint("Q0", PointValue.OPEN);
-        interlock.advanceTime(61_000);
+        switch (condition) {
+            case "fresh" -> interlock.advanceTime(delayMs);
+            case "silent" -> interlock.advanceTime(delayMs, STATION);
+            default -> {
+                interlock.changePoint("spare", PointValue.valueOf(condition));
+                interlock.advanceTime(delayMs);
+            }
+        }
         assertThat(findWrongDeviceAlarm()).isNotNull();
-
-        interlock.executeInField(decision);
+        interlock.changePoint("spare", PointValue.OPEN);
         assertThat(findWrongDeviceAlarm()).isNull();
         assertThat(listVerifiedPoints()).hasSize(5);
     }
@@ -176,6 +194,122 @@ class CommissioningTest {
                 .forEach(device -> interlock.changePoint(device, PointValue.UNCONFIRMED, PointValue.OPEN));
 
         assertThat(String.join(" ", listVerifiedPoints())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"28000, OPEN", "70000, INTERMEDIATE OPEN", "70000, OPEN CLOSED OPEN"})
+    void keepsTheSuspicionAfterALaterLocalOperationOfTheCommandedSwitch(long delayMs, String values) {
+        declareSetup("g1", true, false);
+        verifyStation();
+        interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.advanceTime(delayMs);
+
+        Stream.of(values.split(" ")).forEach(value -> interlock.changePoint("spare", PointValue.valueOf(value)));
+
+        assertThat(findWrongDeviceAlarm()).isNotNull();
+        assertThat(listVerifiedPoints()).doesNotContain("spare", "Q0");
+    }
+
+    @Test
+    void withdrawsTheSuspicionWhenALaterRelayedCommandMovesItsSwitch() {
+        relayOpening("spare");
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.advanceTime(100_000);
+        assertThat(findWrongDeviceAlarm()).isNotNull();
+
+        relayOpening("spare");
+        interlock.changePoint("spare", PointValue.OPEN);
+
+        assertThat(findWrongDeviceAlarm()).isNull();
+    }
+
+    @Test
+    void singleSignatureOfASuspectedPointKeepsItsEarlierVerification() {
+        declareSetup("g1", true, false);
+        verifyStation();
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.changePoint("Q0", PointValue.OPEN);
+        assertThat(verifyPoint("alice", "Q0").signedBy()).containsExactly("alice");
+        interlock.reloadFollower();
+        assertThat(isRefusedAsUnverified("Q0")).isTrue();
+
+        interlock.executeInField(decision);
+
+        assertThat(listVerifiedPoints()).hasSize(5);
+    }
+
+    /** Each report is an execute of "spare" with its action, and the station's response if it has one. */
+    @ParameterizedTest
+    @CsvSource({
+        "OPEN OPEN:ACCEPTED, 11000, RELAYED_COMMAND, true",
+        "OPEN OPEN:ACCEPTED, 13000, UNCOMMANDED, false",
+        "OPEN OPEN OPEN:REJECTED, 0, RELAYED_COMMAND, false",
+        "OPEN OPEN OPEN:REJECTED OPEN:REJECTED, 0, UNCOMMANDED, false",
+        "OPEN OPEN:ACCEPTED OPEN OPEN:REJECTED, 0, RELAYED_COMMAND, true",
+        "OPEN OPEN:ACCEPTED CLOSE CLOSE:REJECTED, 0, RELAYED_COMMAND, true",
+        "OPEN OPEN:ACCEPTED CLOSE CLOSE:ACCEPTED, 0, RELAYED_COMMAND, true"
+    })
+    void relayedExecuteExplainsAnOpeningExactlyWhileItCanAct(
+            String reports, long delayMs, Movement.Cause expectedCause, boolean isVerified) {
+        declareSetup("g1", true, true);
+        for (String report : reports.split(" ", -1)) {
+            String[] parts = report.split(":", -1);
+            RelayedCommand.Response response = parts.length > 1 ? RelayedCommand.Response.valueOf(parts[1]) : null;
+            interlock
+                    .getDecider()
+                    .decideReport(new EntryContent.Relay(
+                            "g1", new RelayedCommand(STATION, "spare", Action.valueOf(parts[0]), false, response)));
+        }
+        interlock.advanceTime(delayMs);
+
+        interlock.changePoint("spare", PointValue.OPEN);
+
+        InterlockState state = interlock.getState();
+        assertThat(state.findLastMovement(state.getModel().getPoints().requireIndex("spare"))
+                        .cause())
+                .isEqualTo(expectedCause);
+        assertThat(listVerifiedPoints().contains("spare")).isEqualTo(isVerified);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true, DISPATCHED", "true, false, REFUSED"})
+    void activeGatewayDecidesOnShadowModeWhileTheGatewaysDisagree(
+            boolean isActiveShadow, boolean isStandbyShadow, Outcome expected) {
+        declareSetup("g1", false, isActiveShadow);
+        declareSetup("g2", false, isStandbyShadow);
+
+        assertThat(interlock.requestAndDispatch("spare", Action.OPEN).outcome()).isEqualTo(expected);
+        assertThat(interlock.getState().getCommissioning(STATION).isShadow()).isEqualTo(isActiveShadow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "BAD_QUALITY, 0, INTERMEDIATE OPEN",
+        "BAD_QUALITY, 0, OPEN",
+        "FAULTY, 31000, INTERMEDIATE OPEN",
+        "UNCONFIRMED, 31000, OPEN"
+    })
+    void observesAMovementAfterAnUnknownReadingAtItsFirstReport(PointValue unknownValue, long delayMs, String values) {
+        declareSetup("g1", true, true);
+        ShadowObserver observer = new ShadowObserver(interlock.getState().copy());
+        long startVersion = interlock.getState().getVersion();
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.changePoint("Q9", unknownValue);
+        interlock.advanceTime(delayMs);
+        interlock.changePoint("Q0", PointValue.CLOSED);
+        long expectedVersion = interlock.getState().getVersion();
+
+        Stream.of(values.split(" ")).forEach(value -> interlock.changePoint("Q9", PointValue.valueOf(value)));
+
+        Observation observation = interlock.getEntries().stream()
+                .skip(startVersion)
+                .flatMap(entry -> observer.applyEntry(entry, 100).stream())
+                .toList()
+                .getLast()
+                .observation();
+        assertThat(observation.networkVersion()).isEqualTo(expectedVersion);
+        assertThat(listCodes(observation.reasons())).containsExactly(ReasonCode.DISCONNECTOR_UNDER_LOAD);
     }
 
     @Test

@@ -37,10 +37,14 @@ final class CommissioningReports {
         InterlockState state = sequencer.getSpeculativeState();
         GridModel model = state.getModel();
         int device = model.getPoints().findIndex(command.device());
+        StationSetup setup =
+                state.getSupervision().getEvidence(command.station()).setups().get(gateway);
         if (device != IdIndex.ABSENT
                 && model.isSwitch(device)
                 && model.getSwitch(device).station().equals(command.station())
-                && state.getCommissioning(command.station()).isShadow()) {
+                && setup != null
+                && setup.shadow()
+                && !state.getSupervision().isRelayLogged(command)) {
             sequencer.submitReport(new EntryContent.Relay(gateway, command));
         }
     }

@@ -25,10 +25,22 @@ public record AddressEvidence(
         Map<String, Attestation> attestations,
         List<Suspicion> suspicions,
         @SinceLevel(3) List<ObjectEvent> unconfirmedEvents) {
-    /** The evidence for the row with {@code rowHash}. */
-    public record Attestation(long rowHash, boolean verified, List<String> signedBy) {}
+    /**
+     * The evidence for the row with {@code rowHash}.
+     *
+     * @param pendingSigners who has signed the verified point again since it was last suspected
+     */
+    public record Attestation(
+            long rowHash,
+            boolean verified,
+            List<String> signedBy,
+            @SinceLevel(value = 4, omittable = true) List<String> pendingSigners) {
+        Attestation withPendingSigners(List<String> signers) {
+            return new Attestation(rowHash, verified, signedBy, signers);
+        }
+    }
 
-    /** Blocks {@code point} until the commanded {@code device} completes {@code action}; at format level 2, by {@code deadlineMs}. */
+    /** Blocks {@code point} until the command with {@code deadlineMs} moves its {@code device} as {@code action} says. */
     public record Suspicion(String point, String device, Action action, long deadlineMs) {
         boolean hasSameCause(Suspicion other) {
             return point.equals(other.point) && device.equals(other.device) && action == other.action;
@@ -56,7 +68,9 @@ public record AddressEvidence(
         all.putAll(added);
         return new AddressEvidence(station, setups, all, suspicions, unconfirmedEvents).withoutSuspicions(suspicion -> {
             Attestation attestation = added.get(suspicion.point());
-            return attestation != null && attestation.verified();
+            return attestation != null
+                    && attestation.verified()
+                    && attestation.pendingSigners().isEmpty();
         });
     }
 
@@ -64,7 +78,8 @@ public record AddressEvidence(
     AddressEvidence withSuspicion(Suspicion suspicion) {
         Map<String, Attestation> remaining = new TreeMap<>(attestations);
         remaining.computeIfPresent(
-                suspicion.point(), (point, attestation) -> attestation.verified() ? attestation : null);
+                suspicion.point(),
+                (point, attestation) -> attestation.verified() ? attestation.withPendingSigners(List.of()) : null);
         return new AddressEvidence(
                 station,
                 setups,

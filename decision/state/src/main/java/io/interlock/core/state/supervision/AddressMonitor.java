@@ -6,7 +6,6 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Reading;
-import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
@@ -19,31 +18,32 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the movements in one entry with the commands at their IEC 60870-5-104 station, to verify or suspect addresses. */
 final class AddressMonitor {
-    /** Exceeds the delivery of a command plus the travel of a motor drive. */
-    private static final long MOVEMENT_TIMEOUT_MS = 60_000;
-
-    private static final long SYNCHRONIZED_MOVEMENT_TIMEOUT_MS = 660_000;
-
     /** Below this format level any travel counts as a wrong movement, and a suspicion is withdrawn only until its deadline. */
     private static final int ARRIVAL_FORMAT_LEVEL = 3;
 
-    /** From this format level on, only an accepted command verifies, and a failed one is watched to the end of its window. */
+    /** From this format level on, only an accepted command verifies, and a command counts exactly while it can act, even a failed one. */
     private static final int RESPONSE_FORMAT_LEVEL = 4;
 
     private final Supervision supervision;
     private final NetworkTables tables;
     private final GridModel model;
     private final Transaction transaction;
+    private final CommandWindows windows;
     private final IntSet unexplainedDevices = new IntLinkedOpenHashSet();
     private final List<Arrival> unexplainedArrivals = new ArrayList<>();
     private final Set<String> settledDevices = new LinkedHashSet<>();
+
+    private final List<CommandedArrival> commandedArrivals = new ArrayList<>();
+
+    /** A switch has reached the target of an awaited command. {@code causes} are the relayed ones that explain it. */
+    private record CommandedArrival(String device, Action action, List<AwaitedCommand> causes) {}
 
     /** A switch without a command has reached an end position, which it had left with {@code previous}. */
     private record Arrival(
@@ -54,6 +54,7 @@ final class AddressMonitor {
         this.tables = tables;
         this.transaction = transaction;
         model = tables.grid().getModel();
+        windows = new CommandWindows(tables);
     }
 
     void trackPermit(Permit permit) {
@@ -70,6 +71,8 @@ final class AddressMonitor {
                             false,
                             false,
                             computeDeadlineMs(permit.synchronize()),
+                            false,
+                            computeExtensionMs(permit.device()),
                             false));
         } else if ((permit.state() == PermitState.FAILED && !mayHaveStartedAnotherDrive(permit))
                 || permit.state() == PermitState.COMPLETED) {
@@ -83,47 +86,51 @@ final class AddressMonitor {
         return tracksResponses()
                 && getCommands(failed.station()).stream()
                         .filter(command -> command.device().equals(failed.device()))
-                        .anyMatch(command ->
-                                transaction.getLogTimeMs() - getStartMs(command) >= computeOperatingTimeMs(command));
+                        .anyMatch(command -> transaction.getLogTimeMs() - CommandWindows.getStartMs(command)
+                                >= windows.computeOperatingTimeMs(command.device(), command.synchronize()));
     }
 
     void trackRelay(RelayedCommand relayed) {
-        Optional<AwaitedCommand> previous = getCommands(relayed.station()).stream()
-                .filter(other -> other.relayed()
-                        && other.device().equals(relayed.device())
-                        && other.action() == relayed.action()
-                        && other.synchronize() == relayed.synchronize())
-                .findFirst();
+        String station = relayed.station();
         RelayedCommand.Response response = relayed.response();
         if (response != null) {
-            previous.ifPresent(
-                    command -> replaceCommand(command.station(), command.device(), command.applyResponse(response)));
+            storeCommands(station, RelayedExecutes.applyResponse(getCommands(station), relayed, response));
+            return;
+        }
+        long delayMs = relayed.origin() == null ? 0 : relayed.origin().delayMs();
+        Movement last = supervision.findLastMovement(model.getPoints().requireIndex(relayed.device()));
+        if (delayMs > 0
+                && last != null
+                && last.action() == relayed.action()
+                && last.logTimeMs() >= transaction.getLogTimeMs() - delayMs) {
+            // The other gateway has already reported the movement.
             return;
         }
         // If the rows of two such commands were swapped, each switch would move as the other one's command says.
-        boolean isAmbiguous = getCommands(relayed.station()).stream()
+        boolean isAmbiguous = getCommands(station).stream()
                 .anyMatch(other -> other.action() == relayed.action()
                         && !other.device().equals(relayed.device())
                         && !isSuspected(other));
         if (isAmbiguous) {
-            preventVerification(relayed.station(), relayed.device());
+            preventVerification(station, relayed.device());
         }
-        replaceCommand(
-                relayed.station(),
+        AwaitedCommand execute = new AwaitedCommand(
+                station,
                 relayed.device(),
-                new AwaitedCommand(
-                        relayed.station(),
-                        relayed.device(),
-                        relayed.action(),
-                        relayed.synchronize(),
-                        true,
-                        // The synchronize address says nothing about the command address.
-                        !isAmbiguous && !(tracksResponses() && relayed.synchronize()),
-                        computeDeadlineMs(relayed.synchronize()),
-                        // A station rejects the repetition of a command that it still executes.
-                        tracksResponses()
-                                && previous.map(AwaitedCommand::awaitsConfirmation)
-                                        .orElse(true)));
+                relayed.action(),
+                relayed.synchronize(),
+                true,
+                // The synchronize address says nothing about the command address.
+                !isAmbiguous && !(tracksResponses() && relayed.synchronize()) && delayMs == 0,
+                computeDeadlineMs(relayed.synchronize()) - delayMs,
+                tracksResponses(),
+                computeExtensionMs(relayed.device()) + delayMs,
+                delayMs > 0);
+        if (tracksResponses()) {
+            storeCommands(station, RelayedExecutes.addExecute(getCommands(station), relayed, execute));
+        } else {
+            replaceCommand(station, relayed.device(), execute);
+        }
     }
 
     /** Handles a report that the position of {@code device} is unknown. */
@@ -141,8 +148,10 @@ final class AddressMonitor {
     /** Handles the arrival of {@code device} in its opposite position, and returns the cause.
      *
      * @param mayBeOutdated true if only an event shows it, which may precede the previous movement
+     * @param earliestDepartureMs the last log time at which it was known to be in its original position
      */
-    Movement.Cause trackArrival(int device, Action action, boolean hasPermit, boolean mayBeOutdated) {
+    Movement.Cause trackArrival(
+            int device, Action action, boolean hasPermit, boolean mayBeOutdated, long earliestDepartureMs) {
         ModelDefinition.Switch definition = model.getSwitch(device);
         trackDeparture(device, !hasPermit);
         AddressEvidence evidence = supervision.evidence.findValue(definition.station());
@@ -153,23 +162,48 @@ final class AddressMonitor {
                 && isUncommanded(definition)) {
             unexplainedArrivals.add(new Arrival(device, action, supervision.findLastMovement(device), mayBeOutdated));
         }
+        List<AwaitedCommand> commands = getCommands(definition.station()).stream()
+                .filter(command -> command.device().equals(definition.id()) && command.action() == action)
+                .toList();
         if (evidence != null && !evidence.suspicions().isEmpty()) {
+            // A repeated command adds no suspicion of its own.
+            boolean isCommanded = hasPermit
+                    || commands.stream()
+                            .anyMatch(command -> windows.canCauseMovement(
+                                    command.device(), command.deadlineMs(), earliestDepartureMs));
             supervision.replaceEvidence(
                     evidence.withoutSuspicions(suspicion -> suspicion.device().equals(definition.id())
                             && suspicion.action() == action
-                            && (countsOnlyArrivals() || transaction.getLogTimeMs() <= suspicion.deadlineMs())),
+                            && isRefuted(suspicion, isCommanded, earliestDepartureMs)),
                     tables,
                     transaction);
         }
-        for (AwaitedCommand command : getCommands(definition.station())) {
-            if (command.device().equals(definition.id())
-                    && command.action() == action
-                    && settledDevices.add(command.device())
-                    && command.relayed()) {
+        if (!commands.isEmpty() && tracksResponses()) {
+            List<AwaitedCommand> causes = commands.stream()
+                    .filter(command -> command.relayed()
+                            && windows.explainsArrival(command, earliestDepartureMs, transaction.getLogTimeMs()))
+                    .toList();
+            boolean isFirstArrival = commandedArrivals.stream()
+                    .noneMatch(other -> other.device().equals(definition.id()) && other.action() == action);
+            commandedArrivals.add(new CommandedArrival(definition.id(), action, isFirstArrival ? causes : List.of()));
+            if (isFirstArrival && !causes.isEmpty()) {
                 return Movement.Cause.RELAYED_COMMAND;
             }
+        } else if (!commands.isEmpty()
+                && settledDevices.add(definition.id())
+                && commands.getFirst().relayed()) {
+            return Movement.Cause.RELAYED_COMMAND;
         }
         return hasPermit ? Movement.Cause.PERMIT : Movement.Cause.UNCOMMANDED;
+    }
+
+    /** Returns whether the arrival of the commanded switch withdraws {@code suspicion}. A later local operation says nothing about the address. */
+    private boolean isRefuted(Suspicion suspicion, boolean isCommanded, long earliestDepartureMs) {
+        if (tracksResponses()) {
+            return isCommanded
+                    || windows.canCauseMovement(suspicion.device(), suspicion.deadlineMs(), earliestDepartureMs);
+        }
+        return countsOnlyArrivals() || transaction.getLogTimeMs() <= suspicion.deadlineMs();
     }
 
     /** Runs after all changes of the entry, so that their order within one poll does not matter. */
@@ -180,22 +214,36 @@ final class AddressMonitor {
                     .forEach(command -> suspectPoints(command, device));
         }
         unexplainedArrivals.forEach(this::checkArrival);
-        for (String device : settledDevices) {
-            String station =
-                    model.getSwitch(model.getPoints().requireIndex(device)).station();
-            if (getCommands(station).stream()
-                            .anyMatch(command -> command.device().equals(device)
-                                    && command.canVerify()
-                                    && !command.awaitsConfirmation())
-                    && !supervision
-                            .getCommissioning(station, tables)
-                            .getVerification(device)
-                            .verified()) {
-                supervision.applyVerifications(
-                        station, List.of(new PointVerification(device, true, false, List.of())), tables, transaction);
-            }
-            replaceCommand(station, device, null);
+        for (CommandedArrival arrival : commandedArrivals) {
+            String station = getStation(arrival.device());
+            // A cause that can no longer verify has been replaced by an unequal record.
+            verifyByCommand(arrival.device(), arrival.causes()::contains);
+            storeCommands(
+                    station, RelayedExecutes.applyArrival(getCommands(station), arrival.device(), arrival.action()));
         }
+        for (String device : settledDevices) {
+            verifyByCommand(
+                    device, command -> !tracksResponses() && command.device().equals(device));
+            replaceCommand(getStation(device), device, null);
+        }
+    }
+
+    private void verifyByCommand(String device, Predicate<AwaitedCommand> isCause) {
+        String station = getStation(device);
+        if (getCommands(station).stream()
+                        .anyMatch(command ->
+                                isCause.test(command) && command.canVerify() && !command.awaitsConfirmation())
+                && !supervision
+                        .getCommissioning(station, tables)
+                        .getVerification(device)
+                        .verified()) {
+            supervision.applyVerifications(
+                    station, List.of(new PointVerification(device, true, false, List.of())), tables, transaction);
+        }
+    }
+
+    private String getStation(String device) {
+        return model.getSwitch(model.getPoints().requireIndex(device)).station();
     }
 
     private void checkArrival(Arrival arrival) {
@@ -207,11 +255,12 @@ final class AddressMonitor {
         // A command causes one movement. A contact that returns to the same position without a new one is chattering.
         boolean isChattering = departureMs != Long.MIN_VALUE;
         for (AwaitedCommand command : getCommands(device.station())) {
-            long startMs = getStartMs(command);
+            long startMs = CommandWindows.getStartMs(command);
             if (command.action() == arrival.action() && departureMs <= startMs) {
                 isChattering = false;
                 if (!arrival.mayBeOutdated()
-                        && transaction.getLogTimeMs() - startMs <= computeOperatingWindowMs(command)
+                        && transaction.getLogTimeMs() - startMs
+                                <= windows.computeOperatingWindowMs(command.device(), command.synchronize())
                         && isUnmoved(command)) {
                     suspectPoints(command, arrival.device());
                 }
@@ -241,20 +290,8 @@ final class AddressMonitor {
         supervision.replaceEvidence(evidence, tables, transaction);
     }
 
-    private long computeOperatingWindowMs(AwaitedCommand command) {
-        int device = model.getPoints().requireIndex(command.device());
-        return OperatingTimes.DELIVERY_WINDOW_MS
-                + tables.stations().getStream(model.getPointStation(device)).maxCommandDelayMs()
-                + computeOperatingTimeMs(command);
-    }
-
-    private long computeOperatingTimeMs(AwaitedCommand command) {
-        return OperatingTimes.computeOperatingTimeMs(
-                model.getSwitchKind(model.getPoints().requireIndex(command.device())), command.synchronize());
-    }
-
-    private static long getStartMs(AwaitedCommand command) {
-        return command.deadlineMs() - getMovementTimeoutMs(command.synchronize());
+    private long computeExtensionMs(String device) {
+        return tracksResponses() ? windows.computeExtensionMs(device) : 0;
     }
 
     private boolean tracksResponses() {
@@ -317,11 +354,7 @@ final class AddressMonitor {
     }
 
     private long computeDeadlineMs(boolean synchronize) {
-        return transaction.getLogTimeMs() + getMovementTimeoutMs(synchronize);
-    }
-
-    private static long getMovementTimeoutMs(boolean synchronize) {
-        return synchronize ? SYNCHRONIZED_MOVEMENT_TIMEOUT_MS : MOVEMENT_TIMEOUT_MS;
+        return transaction.getLogTimeMs() + CommandWindows.getMovementTimeoutMs(synchronize);
     }
 
     private List<AwaitedCommand> getCommands(String station) {
@@ -341,13 +374,18 @@ final class AddressMonitor {
     }
 
     private void replaceCommand(String station, String device, @Nullable AwaitedCommand command) {
-        if (command != null || supervision.commands.findValue(station) != null) {
-            List<AwaitedCommand> commands = Stream.concat(
-                            getCommands(station).stream()
-                                    .filter(other -> !other.device().equals(device)),
-                            Stream.ofNullable(command))
-                    .toList();
-            supervision.commands.setValue(station, commands.isEmpty() ? null : commands);
+        storeCommands(
+                station,
+                Stream.concat(
+                                getCommands(station).stream()
+                                        .filter(other -> !other.device().equals(device)),
+                                Stream.ofNullable(command))
+                        .toList());
+    }
+
+    private void storeCommands(String station, List<AwaitedCommand> commands) {
+        if (!commands.isEmpty() || supervision.commands.findValue(station) != null) {
+            supervision.commands.setValue(station, commands.isEmpty() ? null : List.copyOf(commands));
         }
     }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param canVerify whether it was relayed, and nothing else has moved or could explain its movement
  * @param awaitsConfirmation whether it was relayed, and the station has not accepted it yet
+ * @param extensionMs how long after {@code deadlineMs} it is still awaited
+ * @param isReportedLate whether its gateway had to repeat the report, so that earlier movements may follow it in the log
  */
 public record AwaitedCommand(
         String station,
@@ -19,19 +21,38 @@ public record AwaitedCommand(
         boolean relayed,
         boolean canVerify,
         long deadlineMs,
-        @SinceLevel(value = 4, omittable = true) boolean awaitsConfirmation) {
+        @SinceLevel(value = 4, omittable = true) boolean awaitsConfirmation,
+        @SinceLevel(value = 4, omittable = true) long extensionMs,
+        @SinceLevel(value = 4, omittable = true) boolean isReportedLate) {
     AwaitedCommand withoutVerification() {
-        return new AwaitedCommand(station, device, action, synchronize, relayed, false, deadlineMs, awaitsConfirmation);
+        return withState(relayed, false, awaitsConfirmation);
+    }
+
+    boolean hasSameRequest(RelayedCommand report) {
+        return device.equals(report.device()) && action == report.action() && synchronize == report.synchronize();
     }
 
     /** Returns null if the command never started. An aborted one explains no movement, but may yet move a wrong switch. */
     @Nullable
     AwaitedCommand applyResponse(RelayedCommand.Response response) {
         return switch (response) {
-            case ACCEPTED ->
-                new AwaitedCommand(station, device, action, synchronize, relayed, canVerify, deadlineMs, false);
+            case ACCEPTED -> withState(relayed, canVerify, false);
             case REJECTED -> awaitsConfirmation ? null : withoutVerification();
-            case ABORTED -> new AwaitedCommand(station, device, action, synchronize, false, false, deadlineMs, false);
+            case ABORTED -> withState(false, false, false);
         };
+    }
+
+    private AwaitedCommand withState(boolean newRelayed, boolean newCanVerify, boolean newAwaitsConfirmation) {
+        return new AwaitedCommand(
+                station,
+                device,
+                action,
+                synchronize,
+                newRelayed,
+                newCanVerify,
+                deadlineMs,
+                newAwaitsConfirmation,
+                extensionMs,
+                isReportedLate);
     }
 }

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class Commissioning {
     private final AddressEvidence evidence;
     private final List<StationSetup> setups = new ArrayList<>();
+    private final @Nullable StationSetup activeSetup;
 
     /** Only {@code linkedGateways} count, so that a retired gateway does not. Without any, all gateways count. */
-    Commissioning(AddressEvidence evidence, List<String> linkedGateways) {
+    Commissioning(AddressEvidence evidence, List<String> linkedGateways, @Nullable String activeGateway) {
         this.evidence = evidence;
+        activeSetup = activeGateway == null ? null : evidence.setups().get(activeGateway);
         evidence.setups().forEach((gateway, setup) -> {
             if (linkedGateways.isEmpty() || linkedGateways.contains(gateway)) {
                 setups.add(setup);
@@ -28,8 +30,9 @@ public final class Commissioning {
         return !setups.isEmpty();
     }
 
+    /** If the gateways disagree, the active one decides, because it either relays the SCADA's commands or has them checked. */
     public boolean isShadow() {
-        return setups.stream().anyMatch(StationSetup::shadow);
+        return activeSetup == null ? setups.stream().anyMatch(StationSetup::shadow) : activeSetup.shadow();
     }
 
     public boolean requiresVerified() {
@@ -48,10 +51,11 @@ public final class Commissioning {
     public PointVerification getVerification(String point) {
         AddressEvidence.Attestation attestation = evidence.attestations().get(point);
         boolean isSuspected = isIec104() && evidence.isSuspected(point);
-        if (attestation == null
-                || !Objects.equals(findRowHash(point), attestation.rowHash())
-                || (isSuspected && attestation.verified())) {
+        if (attestation == null || !Objects.equals(findRowHash(point), attestation.rowHash())) {
             return new PointVerification(point, false, isSuspected, List.of());
+        }
+        if (isSuspected && attestation.verified()) {
+            return new PointVerification(point, false, true, attestation.pendingSigners());
         }
         return new PointVerification(point, attestation.verified(), isSuspected, attestation.signedBy());
     }

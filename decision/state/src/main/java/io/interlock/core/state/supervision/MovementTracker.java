@@ -1,5 +1,7 @@
 package io.interlock.core.state.supervision;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Event;
@@ -54,7 +56,7 @@ final class MovementTracker {
             if (event.resource() instanceof Permit permit) {
                 trackPermit(permit);
             } else if (event.resource() instanceof StationLink link) {
-                supervision.samplePilotLink(link.station(), tables, transaction);
+                supervision.applyLinkChange(link.station(), tables, transaction);
             }
         }
         List<ReportedChange> changes = transaction.getReportedChanges();
@@ -135,7 +137,7 @@ final class MovementTracker {
                     point,
                     change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE,
                     history,
-                    change.permit(),
+                    change,
                     isFoundAfterRestore);
         } else if (history.lastKnown() != null) {
             supervision.points.setHistory(point, history.withLastKnown(null, null));
@@ -149,19 +151,16 @@ final class MovementTracker {
     }
 
     private void trackMovement(
-            int device,
-            Action action,
-            PointHistory history,
-            @Nullable Permit attributedPermit,
-            boolean isFoundAfterRestore) {
+            int device, Action action, PointHistory history, ReportedChange change, boolean isFoundAfterRestore) {
         long logTimeMs = transaction.getLogTimeMs();
         Permit permit = transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL
-                ? attributedPermit
+                ? change.permit()
                 : findPermit(device, action);
         boolean isConfirmed =
                 tables.stations().getReported(device) == (action == Action.OPEN ? Reading.OPEN : Reading.CLOSED);
         boolean mayBeOutdated = !isConfirmed && mayBeQueuedEvent(history);
-        Movement.Cause cause = addresses.trackArrival(device, action, permit != null, mayBeOutdated);
+        Movement.Cause cause = addresses.trackArrival(
+                device, action, permit != null, mayBeOutdated, getEarliestDepartureMs(change, history));
         Movement movement = new Movement(
                 history.point(),
                 model.getSwitch(device).station(),
@@ -204,6 +203,16 @@ final class MovementTracker {
                         null,
                         null));
         supervision.pilot.countMovement(movement.station());
+    }
+
+    /** Returns the last log time at which the switch of {@code arrival} was known to be in its original position. */
+    private long getEarliestDepartureMs(ReportedChange arrival, PointHistory history) {
+        if (arrival.previous().isUnknown()) {
+            return requireNonNullElse(history.lastKnownLogTimeMs(), transaction.getLogTimeMs());
+        }
+        return arrival.watermark() == null
+                ? transaction.getLogTimeMs()
+                : arrival.watermark().logTimeMs();
     }
 
     static boolean isPossibleTrip(SwitchKind kind, Action action, Movement.Cause cause) {

@@ -11,6 +11,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -19,6 +20,7 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.Transaction;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,9 @@ public final class Supervision {
     /** The first format level whose snapshots store the {@link RecentTrips}. */
     private static final int RECENT_TRIPS_LEVEL = 4;
 
+    /** From this format level on, the active gateway decides on shadow mode, and a single signature replaces no verification. */
+    private static final int COMMISSIONING_LEVEL = 4;
+
     public static final int FORMAT_LEVEL = 2;
 
     final CopyOnWriteMap<String, AddressEvidence> evidence;
@@ -43,7 +48,11 @@ public final class Supervision {
     long movementRateLimitMs;
     private final AlarmTable alarms;
     private final CopyOnWriteMap<String, StationFindings> findings;
+    private final CopyOnWriteMap<String, RelayCursor> relayCursors;
     private @Nullable Set<String> cachedProxyUsers;
+
+    /** The origin of the last logged report of a relayed command at {@code station}. */
+    public record RelayCursor(String station, long runId, long sequence) {}
 
     /** The stored form. */
     public record Snapshot(
@@ -53,9 +62,17 @@ public final class Supervision {
             List<AddressEvidence> evidence,
             List<AwaitedCommand> commands,
             List<StationFindings> findings,
-            PilotTable.Snapshot pilot) {
+            PilotTable.Snapshot pilot,
+            @SinceLevel(value = 4, omittable = true) List<RelayCursor> relayCursors) {
         public static final Snapshot EMPTY = new Snapshot(
-                List.of(), List.of(), 0, List.of(), List.of(), List.of(), new PilotTable.Snapshot(List.of(), 0));
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                new PilotTable.Snapshot(List.of(), 0),
+                List.of());
     }
 
     public Supervision(Snapshot snapshot, GridModel model) {
@@ -66,6 +83,8 @@ public final class Supervision {
         evidence = new CopyOnWriteMap<>();
         commands = new CopyOnWriteMap<>();
         findings = new CopyOnWriteMap<>();
+        relayCursors = new CopyOnWriteMap<>();
+        snapshot.relayCursors().forEach(cursor -> relayCursors.setValue(cursor.station(), cursor));
         snapshot.evidence().forEach(value -> evidence.setValue(value.station(), value));
         snapshot.commands().stream()
                 .collect(Collectors.groupingBy(AwaitedCommand::station))
@@ -81,6 +100,7 @@ public final class Supervision {
         evidence = original.evidence.copy();
         commands = original.commands.copy();
         findings = original.findings.copy();
+        relayCursors = original.relayCursors.copy();
     }
 
     public Supervision copy() {
@@ -95,7 +115,8 @@ public final class Supervision {
                 evidence.getValues(),
                 commands.getValues().stream().flatMap(List::stream).toList(),
                 findings.getValues(),
-                pilot.createSnapshot());
+                pilot.createSnapshot(),
+                relayCursors.getValues());
     }
 
     public AlarmTable getAlarms() {
@@ -167,9 +188,16 @@ public final class Supervision {
 
     /** {@code station} must be in the model. */
     public Commissioning getCommissioning(String station, NetworkTables tables) {
-        int index = tables.grid().getModel().getStations().requireIndex(station);
+        return getCommissioning(station, tables, COMMISSIONING_LEVEL);
+    }
+
+    private Commissioning getCommissioning(String station, NetworkTables tables, int formatLevel) {
+        StationStream stream = tables.stations()
+                .getStream(tables.grid().getModel().getStations().requireIndex(station));
         return new Commissioning(
-                getEvidence(station), tables.stations().getStream(index).gateways());
+                getEvidence(station),
+                stream.gateways(),
+                formatLevel >= COMMISSIONING_LEVEL ? stream.activeGateway() : null);
     }
 
     public List<AwaitedCommand> getAwaitedCommands(String station, long logTimeMs) {
@@ -177,7 +205,7 @@ public final class Supervision {
         return stored == null
                 ? List.of()
                 : stored.stream()
-                        .filter(command -> logTimeMs <= command.deadlineMs())
+                        .filter(command -> logTimeMs <= command.deadlineMs() + command.extensionMs())
                         .toList();
     }
 
@@ -225,7 +253,22 @@ public final class Supervision {
         content.setups().forEach(setup -> addresses.preventVerification(setup.station(), null));
     }
 
+    /** Returns whether {@code command} repeats a report that is already logged. */
+    public boolean isRelayLogged(RelayedCommand command) {
+        RelayCursor cursor = relayCursors.findValue(command.station());
+        RelayedCommand.Origin origin = command.origin();
+        return cursor != null
+                && origin != null
+                && cursor.runId() == origin.runId()
+                && cursor.sequence() >= origin.sequence();
+    }
+
     public void applyRelay(RelayedCommand command, NetworkTables tables, Transaction transaction) {
+        RelayedCommand.Origin origin = command.origin();
+        if (origin != null) {
+            relayCursors.setValue(
+                    command.station(), new RelayCursor(command.station(), origin.runId(), origin.sequence()));
+        }
         new AddressMonitor(this, tables, transaction).trackRelay(command);
     }
 
@@ -237,8 +280,18 @@ public final class Supervision {
         for (PointVerification point : verifications) {
             Long rowHash = commissioning.findRowHash(point.id());
             if (rowHash != null && !point.equals(commissioning.getVerification(point.id()))) {
+                AddressEvidence.Attestation previous =
+                        getEvidence(station).attestations().get(point.id());
+                // The previous verification holds again if the suspicion is withdrawn before the second signature.
+                boolean isFirstSignature = transaction.getFormatLevel() >= COMMISSIONING_LEVEL
+                        && !point.verified()
+                        && !point.signedBy().isEmpty();
                 attestations.put(
-                        point.id(), new AddressEvidence.Attestation(rowHash, point.verified(), point.signedBy()));
+                        point.id(),
+                        isFirstSignature && previous != null && previous.verified() && previous.rowHash() == rowHash
+                                ? previous.withPendingSigners(point.signedBy())
+                                : new AddressEvidence.Attestation(
+                                        rowHash, point.verified(), point.signedBy(), List.of()));
             }
         }
         replaceEvidence(getEvidence(station).withAttestations(attestations), tables, transaction);
@@ -301,19 +354,34 @@ public final class Supervision {
         }
         GridModel model = tables.grid().getModel();
         if (model.getStations().findIndex(station) != IdIndex.ABSENT) {
-            transaction.emitEvent(
-                    getCommissioning(station, tables).getProgress(model).withoutPoints());
+            publishProgress(station, tables, transaction);
             samplePilotLink(station, tables, transaction);
         }
     }
 
-    void samplePilotLink(String station, NetworkTables tables, Transaction transaction) {
+    /** A takeover changes the mode of {@code station} if its gateways disagree on it. */
+    void applyLinkChange(String station, NetworkTables tables, Transaction transaction) {
+        boolean wasShadow = pilot.isShadow(station);
+        samplePilotLink(station, tables, transaction);
+        if (transaction.getFormatLevel() >= COMMISSIONING_LEVEL && pilot.isShadow(station) != wasShadow) {
+            publishProgress(station, tables, transaction);
+        }
+    }
+
+    private void publishProgress(String station, NetworkTables tables, Transaction transaction) {
+        transaction.emitEvent(getCommissioning(station, tables, transaction.getFormatLevel())
+                .getProgress(tables.grid().getModel())
+                .withoutPoints());
+    }
+
+    private void samplePilotLink(String station, NetworkTables tables, Transaction transaction) {
         int index = tables.grid().getModel().getStations().findIndex(station);
         if (index != IdIndex.ABSENT && evidence.findValue(station) != null) {
             long logTimeMs = transaction.getLogTimeMs();
             pilot.sampleLink(
                     tables.stations().getLink(index, logTimeMs),
-                    getCommissioning(station, tables).isShadow(),
+                    getCommissioning(station, tables, transaction.getFormatLevel())
+                            .isShadow(),
                     logTimeMs);
         }
     }
