@@ -44,6 +44,18 @@ tests:
       - {series: 'interlock_http_internal_errors_total{job="interlock", instance="r1"}', values: 0 0 1+0x28}
     promql_expr_test:
       - {expr: *firing, eval_time: 3m, exp_samples: [{labels: '{alertname="InterlockInternalErrors", instance="r1"}', value: 1}]}
+  - name: the first slow decision and the first status 429
+    interval: 1m
+    input_series:
+      - *ready
+      - {series: 'interlock_http_slow_decisions_total{job="interlock", instance="r1"}', values: 0 0 1+0x28}
+      - {series: 'interlock_http_overload_responses_total{job="interlock", instance="r1"}', values: 0 0 1+0x28}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="InterlockSlowDecisions"}', value: 1}
+          - {labels: '{alertname="InterlockSheddingLoad", instance="r1"}', value: 1}
   - name: no quorum
     interval: 1m
     input_series:

@@ -28,15 +28,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} had an unexpected exception. See its log."
       - alert: InterlockSlowDecisions
-        expr: >-
-          sum(increase(interlock_http_request_duration_seconds_count{route=~"/v1/commands|.*/dispatch"}[5m]))
-          - sum(increase(interlock_http_request_duration_seconds_bucket{route=~"/v1/commands|.*/dispatch", le="0.25"}[5m]))
-          > 0.5
+        expr: sum(increase(interlock_http_slow_decisions_total[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: A decision took more than 250 ms.
       - alert: InterlockSheddingLoad
-        expr: increase(interlock_shed_requests_total[5m]) > 0
+        expr: increase(interlock_shed_requests_total[5m]) > 0 or increase(interlock_http_overload_responses_total[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} answered requests with status 429."

@@ -38,6 +38,10 @@ public record ArchiveEntry(
                 : new ArchiveEntry(entry.predecessorVersion() + 1, entry.wallTimeMs(), receipt, events, restore);
     }
 
+    public boolean hasJournalRecord() {
+        return !new JournalRecords(this, null).listRecords(resource -> true).isEmpty();
+    }
+
     /** Returns the changed resources in order, then the reply. The last value of a resource is its current one. */
     public List<Resource> listResources() {
         List<Resource> resources = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.interlock.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.model.GridModel;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.http.JournalPage;
@@ -47,7 +49,8 @@ public record JournalCsv(ZoneId timeZone, boolean usesSemicolon) {
                 "stations",
                 "devices",
                 "id",
-                "text"));
+                "text",
+                "hash"));
         for (JournalQuery next = query; next != null; ) {
             JournalPage page = archive.searchJournal(next, model);
             for (JournalRecord record : page.records()) {
@@ -63,7 +66,9 @@ public record JournalCsv(ZoneId timeZone, boolean usesSemicolon) {
                         truncateCell(String.join(" ", record.stations())),
                         truncateCell(String.join(" ", record.devices())),
                         record.id(),
-                        truncateCell(record.text())));
+                        truncateCell(record.text()),
+                        requireNonNull(archive.findEntry(record.networkVersion()))
+                                .formatHash()));
             }
             next = page.nextCursor() == null ? null : query.withCursor(page.nextCursor());
         }

@@ -7,6 +7,8 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.Resource;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.protocol.http.JournalRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +112,7 @@ final class JournalIndex {
     }
 
     /** Returns key prefixes that are followed by a version, and that together name each indexed entry with a match. */
-    static List<byte[]> selectPrefixes(JournalQuery query) {
+    static List<byte[]> selectPrefixes(JournalQuery query, @Nullable GridModel model) {
         if (query.kinds().isEmpty() && query.devices().isEmpty() && query.station() == null && query.user() == null) {
             return List.of(Keys.ENTRY.createKey());
         }
@@ -118,8 +120,16 @@ final class JournalIndex {
                 .filter(query::includesKind)
                 .flatMap(kind -> query.devices().isEmpty()
                         ? Stream.of(selectPrefix(kind, query, null))
-                        : query.devices().stream().map(device -> selectPrefix(kind, query, device)))
+                        : query.devices().stream()
+                                .map(device ->
+                                        selectPrefix(kind, query, isIndexed(kind, device, model) ? device : null)))
                 .toList();
+    }
+
+    /** Alarms are indexed by their points in every release, but not by loads or by the equipment of tags. */
+    private static boolean isIndexed(JournalRecord.Kind kind, String device, @Nullable GridModel model) {
+        return kind != JournalRecord.Kind.ALARM
+                || (model != null && model.getPoints().findIndex(device) != IdIndex.ABSENT);
     }
 
     private static byte[] selectPrefix(JournalRecord.Kind kind, JournalQuery query, @Nullable String device) {

@@ -8,6 +8,7 @@ import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Event;
+import io.interlock.core.api.MembershipChange;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.OrderStep;
@@ -34,6 +35,7 @@ import io.interlock.protocol.codec.AdminActionTexts;
 import io.interlock.protocol.http.JournalRecord;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -76,6 +78,13 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 .map(this::describeResource)
                 .filter(Objects::nonNull)
                 .forEach(records::add);
+        if (entry.receipt() != null
+                && entry.receipt().reply() instanceof SwitchingOrder order
+                && order.state() == SwitchingOrder.State.COMPLETED
+                && filter.test(order)) {
+            // The record of the reply names the request that completed the order.
+            records.add(describeOrder(order, null, null));
+        }
         return records;
     }
 
@@ -104,6 +113,16 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
             case SwitchingOrder order -> describeOrder(order, requester, request);
             case Alarm alarm -> describeAlarm(alarm);
             case AdminChange change -> describeChange(change, requester);
+            case MembershipChange change ->
+                createAdministration(
+                        change.isCompleted() ? "APPLIED" : "REQUESTED",
+                        change.user(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        change.address() == null
+                                ? "Removal of replica " + change.replicaId() + "."
+                                : "Membership of replica " + change.replicaId() + " at " + change.address() + ".");
             case Token token ->
                 createAdministration(
                         token.revoked() ? "TOKEN_REVOKED" : "TOKEN_ISSUED",
@@ -337,7 +356,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         return createRecord(
                 JournalRecord.Kind.ORDER,
                 event,
-                requester == null ? order.operator() : requester,
+                requester != null ? requester : order.cancelledBy() != null ? order.cancelledBy() : order.operator(),
                 listStations(devices),
                 devices,
                 order.id(),
@@ -370,7 +389,9 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         } else {
             event = alarm.networkVersion() == entry.networkVersion() ? "RAISED" : "PARTLY_RETURNED";
         }
-        List<String> devices = Stream.concat(alarm.points().stream(), alarm.circuits().keySet().stream())
+        List<String> loads = alarm.code() == AlarmCode.LOADS_LOST ? alarm.elements() : List.of();
+        List<String> devices = Stream.of(alarm.points(), alarm.circuits().keySet(), loads)
+                .flatMap(Collection::stream)
                 .distinct()
                 .toList();
         return createRecord(

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.IdType;
 import io.interlock.protocol.http.JournalPage;
@@ -13,7 +15,10 @@ import io.interlock.protocol.http.JournalRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one page of the journal. A cursor is a version, and the number of its records that earlier pages have passed. */
@@ -22,6 +27,9 @@ final class JournalSearch {
     private static final int MAX_SCANNED_ENTRIES = 10_000;
 
     private static final int MAX_PAGE_CHARACTERS = 2_000_000;
+
+    private static final Set<AlarmCode> CODES_WITH_TAGS =
+            Set.of(AlarmCode.HELD_SECTION_LIVE, AlarmCode.EARTHED_SECTION_LIVE, AlarmCode.PORTABLE_EARTH_UNSAFE);
 
     private final KeyValueStore store;
     private final JournalQuery query;
@@ -79,7 +87,7 @@ final class JournalSearch {
             ranges.add(new Range(
                     query.fromTimeMs() == null ? start : findFirstVersion(query.fromTimeMs(), start, end),
                     (query.toTimeMs() == null ? end : findFirstVersion(query.toTimeMs(), start, end)) - 1,
-                    JournalIndex.selectPrefixes(query)));
+                    JournalIndex.selectPrefixes(query, model)));
         }
         return ranges;
     }
@@ -122,8 +130,12 @@ final class JournalSearch {
         if (++scannedCount > MAX_SCANNED_ENTRIES) {
             return version + "-0";
         }
-        List<JournalRecord> records =
-                readRecords(version).stream().map(this::addOrderEquipment).toList();
+        ArchiveEntry entry = findEntry(version);
+        List<JournalRecord> records = entry == null
+                ? List.of()
+                : listRecords(entry).stream()
+                        .map(record -> addTagEquipment(entry, addOrderEquipment(record)))
+                        .toList();
         for (int index = version == cursorVersion ? cursorIndex : 0; index < records.size(); index++) {
             JournalRecord record = records.get(query.isOldestFirst() ? index : records.size() - 1 - index);
             if (query.matchesRecord(record)) {
@@ -138,13 +150,41 @@ final class JournalSearch {
         return null;
     }
 
-    private List<JournalRecord> readRecords(long version) {
+    private @Nullable ArchiveEntry findEntry(long version) {
         byte[] key = Keys.ENTRY.createKey(version);
         byte[] value = store.get(key);
-        return value == null
-                ? List.of()
-                : new JournalRecords(StoredEntry.fromRow(new Row(key, value)).decodeEntry(), model)
-                        .listRecords(resource -> true);
+        return value == null ? null : StoredEntry.fromRow(new Row(key, value)).decodeEntry();
+    }
+
+    private List<JournalRecord> listRecords(ArchiveEntry entry) {
+        return new JournalRecords(entry, model).listRecords(resource -> true);
+    }
+
+    /** Returns the record of the creation of the order or tag {@code id}, if the archive has it. */
+    private Optional<JournalRecord> findCreation(String id) {
+        return Stream.ofNullable(findEntry(IdType.parseVersion(id)))
+                .flatMap(entry -> listRecords(entry).stream())
+                .filter(created -> id.equals(created.id()))
+                .findFirst();
+    }
+
+    /** An alarm names only the ids of tags, so their equipment comes from the entries that created them. */
+    private JournalRecord addTagEquipment(ArchiveEntry entry, JournalRecord record) {
+        if (record.kind() != JournalRecord.Kind.ALARM) {
+            return record;
+        }
+        Stream<String> equipment = entry.listResources().stream()
+                .flatMap(resource -> resource instanceof Alarm alarm
+                                && alarm.id().equals(record.id())
+                                && CODES_WITH_TAGS.contains(alarm.code())
+                        ? alarm.elements().stream()
+                        : Stream.empty())
+                .flatMap(tagId -> findCreation(tagId).stream())
+                .flatMap(created -> created.devices().stream());
+        return replaceEquipment(
+                record,
+                record.stations(),
+                Stream.concat(record.devices().stream(), equipment).distinct().toList());
     }
 
     /** Most entries about an order lack its steps, so its equipment comes from the entry that created it. */
@@ -152,21 +192,22 @@ final class JournalSearch {
         if (record.kind() != JournalRecord.Kind.ORDER || !record.devices().isEmpty()) {
             return record;
         }
-        String id = requireNonNull(record.id());
-        return readRecords(IdType.parseVersion(id)).stream()
-                .filter(created -> id.equals(created.id()))
-                .findFirst()
-                .map(created -> new JournalRecord(
-                        record.networkVersion(),
-                        record.wallTimeMs(),
-                        record.kind(),
-                        record.event(),
-                        record.user(),
-                        created.stations(),
-                        created.devices(),
-                        id,
-                        record.text()))
+        return findCreation(requireNonNull(record.id()))
+                .map(created -> replaceEquipment(record, created.stations(), created.devices()))
                 .orElse(record);
+    }
+
+    private static JournalRecord replaceEquipment(JournalRecord record, List<String> stations, List<String> devices) {
+        return new JournalRecord(
+                record.networkVersion(),
+                record.wallTimeMs(),
+                record.kind(),
+                record.event(),
+                record.user(),
+                stations,
+                devices,
+                record.id(),
+                record.text());
     }
 
     private List<Long> listVersions(byte[] prefix, long low, long high, Order direction, int maxCount) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.archive.audit.ArchiveAuditor;
+import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.store.MemoryStore;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Event;
@@ -21,6 +23,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.GridScanner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.TestInterlock;
 import io.interlock.protocol.http.JournalPage;
@@ -28,6 +31,8 @@ import io.interlock.protocol.http.JournalRecord;
 import io.interlock.protocol.http.JournalRecord.Kind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -93,6 +98,67 @@ class JournalTest {
                 .containsExactly(
                         "No longer released for closing: breaker A.Q0 at A (source G and load D). Justification: conductor down",
                         List.of("A"));
+    }
+
+    @Test
+    void findsTheAlarmsOfALoadAndOfAHeldSectionByTheirEquipment() {
+        GridScanner scanner = new GridScanner();
+        Runnable scan = () -> interlock.getDecider().decideReport(scanner.scanGrid(interlock.getState()));
+        scan.run();
+        interlock.changePoint("A.Q0", PointValue.OPEN);
+        scan.run();
+        interlock.submitRequest("bob", new Request.AddTag(null, TagKind.HOLD, null, "A.2", null, "crew"));
+        interlock.changePoint("A.Q0", PointValue.CLOSED);
+        scan.run();
+        Archive archive = ArchivedRun.createArchive(listEntries());
+
+        assertThat(searchEquipment(archive, "D"))
+                .anyMatch(record ->
+                        record.event().equals("RAISED") && record.text().startsWith("LOADS_LOST"));
+        assertThat(searchEquipment(archive, "A.2"))
+                .anyMatch(record ->
+                        record.event().equals("RAISED") && record.text().startsWith("HELD_SECTION_LIVE"));
+    }
+
+    @Test
+    void namesTheUserWhoCancelsThePrerequisiteOfAnOrder() {
+        SwitchingOrder first = createOrder(List.of(), "A.Q0");
+        SwitchingOrder second = createOrder(List.of(first.id()), "B.Q0");
+
+        interlock.submitRequest("carol", new Request.OrderRequest.CancelOrder(null, first.id(), null));
+
+        assertThat(listOrderEvents(second)).containsExactly("CREATED carol", "CANCELLED carol");
+    }
+
+    @Test
+    void recordsTheCompletionOfAnOrderThatIsResumed() {
+        SwitchingOrder order = createOrder(List.of(), "A.Q0", "B.Q0");
+        interlock.submitRequest("carol", new Request.OrderRequest.StartOrder(null, order.id(), false));
+        interlock.changePoint("A.Q0", PointValue.OPEN);
+        interlock.changePoint("A.Q0", PointValue.CLOSED);
+        interlock.changePoint("A.Q0", PointValue.OPEN);
+        interlock.changePoint("B.Q0", PointValue.OPEN);
+
+        interlock.submitRequest("carol", new Request.OrderRequest.ResumeOrder(null, order.id(), "inspected"));
+
+        assertThat(listOrderEvents(order)).endsWith("RESUMED carol", "COMPLETED carol");
+    }
+
+    @Test
+    void exportsTheHashThatAnEarlierAuditReported() throws IOException {
+        runIncident();
+        interlock.submitRequest("alice", new Request.NoOperation(null));
+        AuditReport report = ArchiveAuditor.auditArchive(
+                ArchivedRun.createArchive(listEntries()),
+                new History(new MemoryStore(), Duration.ofDays(1), Long.MAX_VALUE));
+        runIncident();
+
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        new JournalCsv(ZoneOffset.UTC, false)
+                .writeRecords(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL, null, output);
+
+        assertThat(output.toString(StandardCharsets.UTF_8).lines())
+                .anyMatch(row -> row.contains(",\"" + report.lastVersion() + "\",") && row.contains(report.lastHash()));
     }
 
     /** The index covers no entry, some or all. The wall clock steps back twice. */
@@ -222,7 +288,28 @@ class JournalTest {
         runIncident();
         assertThat(exportCsv(listEntries(), new JournalCsv(ZoneOffset.UTC, false)))
                 .contains(",\"DO_NOT_OPERATE on breaker A.Q0 at A, owned by bob. Note: " + NOTE.replace("\"", "\"\"")
-                        + "\"\r\n");
+                        + "\",");
+    }
+
+    private SwitchingOrder createOrder(List<String> prerequisites, String... devices) {
+        List<OrderStep> steps = Stream.of(devices)
+                .map(device -> new OrderStep(device, Action.OPEN, false, null))
+                .toList();
+        return (SwitchingOrder) interlock.submitRequest(
+                "carol", new Request.OrderRequest.CreateOrder(null, "Outage", steps, false, prerequisites));
+    }
+
+    private List<String> listOrderEvents(SwitchingOrder order) {
+        return readPages(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL).stream()
+                .filter(record -> order.id().equals(record.id()))
+                .map(record -> record.event() + " " + record.user())
+                .toList();
+    }
+
+    private static List<JournalRecord> searchEquipment(Archive archive, String id) {
+        return readPages(
+                archive,
+                new JournalQuery(Set.of(), null, null, null, null, null, null, Set.of(id), null, true, 100, null));
     }
 
     private void runIncident() {

@@ -71,11 +71,11 @@ public interface ReplicaService {
 
     ReplicaStatus getStatus();
 
-    /** Adds the replica that listens at {@code address}, or changes its address. The caller checks authorization. */
-    CompletableFuture<Void> addMember(String replicaId, String address);
+    /** Adds the replica that listens at {@code address}, or changes its address. The journal names {@code user}. The caller checks authorization. */
+    CompletableFuture<Void> addMember(String user, String replicaId, String address);
 
     /** Removes a member other than the leader. The caller checks authorization. */
-    CompletableFuture<Void> removeMember(String replicaId);
+    CompletableFuture<Void> removeMember(String user, String replicaId);
 
     /** Moves the leadership to {@code targetId}, or to any ready voter if it is null. The caller checks authorization. */
     CompletableFuture<Void> transferLeadership(@Nullable String targetId);

@@ -8,18 +8,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.JournalQuery;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
@@ -32,6 +36,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.protocol.http.JournalRecord;
 import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
@@ -81,6 +86,28 @@ class ReplicaServiceTest {
                 .isNotEqualTo(first.decisionId());
         assertThat(decideCommand(follower, "alice", "key", Action.CLOSE)).isEqualTo(first.markReplayed());
         assertRejected(submitCommand(follower, "alice", "key", Action.OPEN), Rejection.Kind.CONFLICT);
+    }
+
+    @Test
+    void repeatsAConflictForADelayedCopyAfterTheStateAndTheLeaderHaveChanged() {
+        SwitchingOrder order = (SwitchingOrder) group.awaitResult(submitRequest(
+                leader,
+                "alice",
+                new OrderRequest.CreateOrder(
+                        null, "Supply", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), true, List.of())));
+        Request start = new OrderRequest.StartOrder("start", order.id(), false);
+        assertRejected(submitRequest(follower, "alice", start), Rejection.Kind.CONFLICT);
+        group.awaitResult(submitRequest(leader, "bob", new OrderRequest.ApproveOrder(null, order.id())));
+
+        assertRejected(submitRequest(leader, "alice", start), Rejection.Kind.CONFLICT);
+        group.awaitResult(leader.getService().transferLeadership(follower.getId()));
+        assertRejected(submitRequest(follower, "alice", start), Rejection.Kind.CONFLICT);
+
+        assertThat(group.awaitResult(
+                        submitRequest(follower, "alice", new OrderRequest.StartOrder("new", order.id(), false))))
+                .isInstanceOfSatisfying(
+                        SwitchingOrder.class,
+                        started -> assertThat(started.state().isActive()).isTrue());
     }
 
     @Test
@@ -341,13 +368,36 @@ class ReplicaServiceTest {
     }
 
     @Test
+    void journalsAChangeOfMembersWithItsUser() {
+        String removedId = group.getFollowers().getLast().getId();
+        assertRejected(follower.getService().removeMember("admin1", "r9"), Rejection.Kind.INVALID);
+        group.awaitResult(follower.getService().removeMember("admin2", removedId));
+        group.awaitResult(
+                follower.getService().addMember("admin1", removedId, SimulatedReplica.formatPeerAddress(removedId)));
+        decideCommand(follower, "alice", "key", Action.CLOSE);
+
+        assertThat(group.awaitResult(follower.getService()
+                                .queryArchive("alice", archive -> archive.searchJournal(JournalQuery.ALL, null)))
+                        .records())
+                .filteredOn(record -> record.kind() == JournalRecord.Kind.ADMINISTRATION)
+                .map(record -> record.event() + " " + record.user() + " "
+                        + record.text().split(" at ", -1)[0])
+                .containsExactly(
+                        "REQUESTED admin1 Removal of replica r9.",
+                        "REQUESTED admin2 Removal of replica " + removedId + ".",
+                        "APPLIED admin2 Removal of replica " + removedId + ".",
+                        "REQUESTED admin1 Membership of replica " + removedId,
+                        "APPLIED admin1 Membership of replica " + removedId);
+    }
+
+    @Test
     void replacesAMemberAndTransfersLeadershipThroughAFollower() {
         SimulatedReplica replacement = group.addMachine("r4");
         replacement.start();
 
-        group.awaitResult(follower.getService().addMember("r4", SimulatedReplica.formatPeerAddress("r4")));
+        group.awaitResult(follower.getService().addMember("admin1", "r4", SimulatedReplica.formatPeerAddress("r4")));
         group.waitUntil("a ready replacement", replacement::isReady);
-        assertRejected(follower.getService().removeMember(leader.getId()), Rejection.Kind.INVALID);
+        assertRejected(follower.getService().removeMember("admin1", leader.getId()), Rejection.Kind.INVALID);
         group.awaitResult(follower.getService().transferLeadership(null));
         group.waitUntil(
                 "another leader",
@@ -355,7 +405,7 @@ class ReplicaServiceTest {
                         && group.findLeader()
                                 .filter(next -> !next.equals(leader))
                                 .isPresent());
-        group.awaitResult(follower.getService().removeMember(leader.getId()));
+        group.awaitResult(follower.getService().removeMember("admin1", leader.getId()));
 
         decideCommand(replacement, "alice", "key", Action.CLOSE);
         // A replica publishes its status on the next consensus tick.
@@ -416,16 +466,16 @@ class ReplicaServiceTest {
 
     @Test
     void confirmsARepeatedRemovalButRejectsAnUnknownReplica() {
-        group.awaitResult(leader.getService().addMember("r4", SimulatedReplica.formatPeerAddress("r4")));
+        group.awaitResult(leader.getService().addMember("admin1", "r4", SimulatedReplica.formatPeerAddress("r4")));
         world.runFor(MILLISECONDS.toNanos(50));
 
         for (String replicaId : List.of("r4", "r4", follower.getId(), follower.getId())) {
-            group.awaitResult(leader.getService().removeMember(replicaId));
+            group.awaitResult(leader.getService().removeMember("admin1", replicaId));
         }
 
         world.runFor(MILLISECONDS.toNanos(10));
         assertThat(leader.getService().getStatus().members()).hasSize(2);
-        assertRejected(leader.getService().removeMember("r9"), Rejection.Kind.INVALID);
+        assertRejected(leader.getService().removeMember("admin1", "r9"), Rejection.Kind.INVALID);
     }
 
     @Test

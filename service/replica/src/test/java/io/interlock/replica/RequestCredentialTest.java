@@ -59,7 +59,7 @@ class RequestCredentialTest {
 
         assertUnauthorized(follower.withCredential(CREDENTIAL).transferLeadership(null));
         assertUnauthorized(follower.withCredential(CREDENTIAL)
-                .removeMember(group.getFollowers().getLast().getId()));
+                .removeMember("admin1", group.getFollowers().getLast().getId()));
     }
 
     @Test

@@ -2,7 +2,7 @@ package io.interlock.core.api;
 
 import io.interlock.core.format.SinceLevel;
 
-/** The reason that a request was not decided. It is not logged and changes nothing. */
+/** The reason that a request was not decided. It changes nothing, except that a conflict binds the {@code requestId}. */
 public record Rejection(Kind kind, String message) {
     public static final Rejection INVALID_TOKEN =
             new Rejection(Kind.UNAUTHORIZED, "The token is unknown or revoked, or its user is unknown or disabled");

@@ -19,6 +19,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = SwitchRelease.class, name = "switchRelease"),
     @JsonSubTypes.Type(value = Token.class, name = "token"),
     @JsonSubTypes.Type(value = StationLink.class, name = "link"),
+    @JsonSubTypes.Type(value = RejectedRequest.class, name = "rejectedRequest"),
+    @JsonSubTypes.Type(value = MembershipChange.class, name = "membershipChange"),
     @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
 })
 public sealed interface Resource
@@ -37,4 +39,6 @@ public sealed interface Resource
                 AdminChange,
                 Token,
                 StationLink,
+                RejectedRequest,
+                MembershipChange,
                 Acknowledgement {}

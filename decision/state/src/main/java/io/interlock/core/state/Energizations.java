@@ -17,6 +17,7 @@ final class Energizations {
     private final BitSet certainWithSource = new BitSet();
     private final BitSet certainWithLiveSensor = new BitSet();
     private final BitSet certainWithDeadSensor = new BitSet();
+    private final BitSet certainWithPossiblyLiveSensor = new BitSet();
     private final BitSet possibleWithSource = new BitSet();
     private final BitSet possibleWithPossiblyLiveSensor = new BitSet();
 
@@ -32,6 +33,7 @@ final class Energizations {
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             Reading reading = topology.getReading(sensor);
             if (reading != Reading.DEAD && !topology.isOutOfService(sensor)) {
+                certainWithPossiblyLiveSensor.set(certain.getLabel(model.getNode1(sensor)));
                 possibleWithPossiblyLiveSensor.set(possible.getLabel(model.getNode1(sensor)));
             }
             if (!reading.isUnknown() && !topology.isOutOfService(sensor)) {
@@ -51,14 +53,23 @@ final class Energizations {
 
     /** Returns whether {@code node} certainly reaches a source or a live sensor. */
     boolean isLive(int node) {
-        return reachesSource(node) || certainWithLiveSensor.get(certain.getLabel(node));
+        return reachesSource(node) || reachesLiveSensor(node);
     }
 
-    /** As {@link #isDead}, but false if an unknown reading could hide a back-feed. */
+    boolean reachesLiveSensor(int node) {
+        return certainWithLiveSensor.get(certain.getLabel(node));
+    }
+
+    /** Returns whether all sensors that {@code node} may reach read dead, or all of those that it certainly reaches, if any. */
+    boolean areSensorsDead(int node) {
+        int label = certain.getLabel(node);
+        return !possibleWithPossiblyLiveSensor.get(possible.getLabel(node))
+                || (certainWithDeadSensor.get(label) && !certainWithPossiblyLiveSensor.get(label));
+    }
+
+    /** Returns whether no unknown reading can hide a source or a back-feed. One dead sensor proves nothing, as it may have failed. */
     boolean isProvenDead(int node) {
-        return isDead(node)
-                && (!possibleWithPossiblyLiveSensor.get(possible.getLabel(node))
-                        || certainWithDeadSensor.get(certain.getLabel(node)));
+        return !mayReachSource(node) && !possibleWithPossiblyLiveSensor.get(possible.getLabel(node));
     }
 
     /** Returns whether {@code node} is not live, and either cannot reach a source or certainly reaches a dead sensor. */

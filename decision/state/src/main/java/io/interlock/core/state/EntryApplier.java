@@ -13,6 +13,7 @@ import io.interlock.core.api.Event;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedRequest;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
@@ -90,6 +91,8 @@ final class EntryApplier {
             case EntryContent.LinkProblems problems -> state.getTables().applyLinkProblems(problems, transaction);
             case EntryContent.AlarmChanges alarms -> alarms.changes().forEach(transaction::changeAlarm);
             case EntryContent.Answer answer -> applyAnswer(answer);
+            case EntryContent.Conflict ignored -> {}
+            case EntryContent.Membership membership -> transaction.emitEvent(membership.change());
         }
         if (content instanceof EntryContent.Answer) {
             outdateProposals();
@@ -106,6 +109,9 @@ final class EntryApplier {
         if (state.isBootstrapped() && transaction.getFormatLevel() >= 2) {
             state.proxyTable.applyEvents(
                     transaction, receipt == null ? null : receipt.submission().request(), state.getModel());
+        }
+        if (content instanceof EntryContent.Conflict conflict) {
+            receipt = new Receipt(conflict.submission(), new RejectedRequest(conflict.rejection()));
         }
         return new Effects(true, receipt, transaction.getEvents(), fieldCommands, proposedModel, modelChanged);
     }

@@ -1,5 +1,7 @@
 package io.interlock.core.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Reading;
@@ -12,6 +14,7 @@ import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LiveEvidence;
 import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.supervision.SettledSwitches;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -21,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,14 +53,17 @@ public final class GridScanner {
         for (ModelDefinition.Station station : state.getModel().getDefinition().stations()) {
             StationFindings previous = state.getSupervision().getFindings(station.id());
             scannedDeadHoldsByStation.put(station.id(), previous.deadHolds());
+            LiveEvidence previousEvidence = requireNonNullElse(previous.liveEvidence(), LiveEvidence.NONE);
+            LiveEvidence evidence = scan.scanEvidence(previous, previousEvidence);
             StationFindings current = new StationFindings(
                     station.id(),
-                    scan.scanLoads(previous),
-                    scan.scanHolds(previous),
+                    scan.scanLoads(previous, evidence),
+                    scan.scanHolds(previous, previousEvidence),
                     scan.scanEarths(previous),
                     scan.scanSensors(previous),
                     scan.hasLifeCycle ? linkScan.scanStation(previous) : List.of(),
-                    scan.hasLifeCycle ? linkScan.scanFreshness(previous) : List.of());
+                    scan.hasLifeCycle ? linkScan.scanFreshness(previous) : List.of(),
+                    evidence.equals(LiveEvidence.NONE) ? null : evidence);
             scan.scanRemovedBreakers(station.id());
             if (!current.equals(previous)) {
                 changed.add(current);
@@ -129,23 +136,58 @@ public final class GridScanner {
             }
         }
 
-        List<String> scanLoads(StationFindings previous) {
+        LiveEvidence scanEvidence(StationFindings station, LiveEvidence previous) {
+            if (state.getFormatLevel() < StationFindings.BASELINE_LEVEL) {
+                return LiveEvidence.NONE;
+            }
+            Set<String> previousSourceHolds = new HashSet<>(previous.sourceHolds());
+            Set<String> previousSensorHolds = new HashSet<>(previous.sensorHolds());
+            List<String> sourceHolds = new ArrayList<>();
+            List<String> sensorHolds = new ArrayList<>();
+            for (Tag hold : listTags(station, TagKind.HOLD)) {
+                int node = state.findTagTarget(hold);
+                if (previousSourceHolds.contains(hold.id()) ? grid.mayReachSource(node) : grid.reachesSource(node)) {
+                    sourceHolds.add(hold.id());
+                }
+                if (previousSensorHolds.contains(hold.id())
+                        ? !grid.areSensorsDead(node)
+                        : grid.reachesLiveSensor(node)) {
+                    sensorHolds.add(hold.id());
+                }
+            }
+            List<String> backFedLoads = new ArrayList<>();
+            visitCustomers(station, (id, node) -> {
+                if (previous.backFedLoads().contains(id)
+                        ? !grid.reachesSource(node) && !grid.areSensorsDead(node)
+                        : !grid.mayReachSource(node) && grid.reachesLiveSensor(node)) {
+                    backFedLoads.add(id);
+                }
+            });
+            return new LiveEvidence(sourceHolds, sensorHolds, backFedLoads);
+        }
+
+        /** Passes the id and the node of each customer of {@code station} to {@code visitor}. */
+        private void visitCustomers(StationFindings station, ObjIntConsumer<String> visitor) {
+            IntList nodes = model.getStationNodes(model.getStations().requireIndex(station.station()));
+            for (int index = 0; index < nodes.size(); index++) {
+                int node = nodes.getInt(index);
+                for (int load : model.getNodeCustomers(node)) {
+                    visitor.accept(model.getLoads().getId(load), node);
+                }
+            }
+        }
+
+        List<String> scanLoads(StationFindings previous, LiveEvidence evidence) {
             Set<String> previouslySupplied = new HashSet<>(previous.suppliedLoads());
             List<String> supplied = new ArrayList<>();
             List<String> unsupplied = new ArrayList<>();
-            IntList nodes = model.getStationNodes(model.getStations().requireIndex(previous.station()));
-            for (int index = 0; index < nodes.size(); index++) {
-                int node = nodes.getInt(index);
-                if (model.getNodeCustomers(node).isEmpty()) {
-                    continue;
-                }
+            visitCustomers(previous, (id, node) -> {
                 // A live sensor without a source is a back-feed or a failed sensor, not a supply.
-                boolean isDead = !grid.mayReachSource(node) || grid.isDead(node);
-                for (int load : model.getNodeCustomers(node)) {
-                    String id = model.getLoads().getId(load);
-                    (!isDead && (grid.isLive(node) || previouslySupplied.contains(id)) ? supplied : unsupplied).add(id);
-                }
-            }
+                boolean isDead = !grid.mayReachSource(node)
+                        || grid.isDead(node)
+                        || evidence.backFedLoads().contains(id);
+                (!isDead && (grid.isLive(node) || previouslySupplied.contains(id)) ? supplied : unsupplied).add(id);
+            });
             List<String> lost =
                     unsupplied.stream().filter(previouslySupplied::contains).toList();
             retainSubjects(AlarmCode.LOADS_LOST, previous.station(), unsupplied);
@@ -153,7 +195,7 @@ public final class GridScanner {
             return supplied;
         }
 
-        List<String> scanHolds(StationFindings previous) {
+        List<String> scanHolds(StationFindings previous, LiveEvidence previousEvidence) {
             Set<String> previouslyDead = new HashSet<>(previous.deadHolds());
             List<String> dead = new ArrayList<>();
             List<String> notDead = new ArrayList<>();
@@ -167,7 +209,11 @@ public final class GridScanner {
                 if (!grid.isProvenDead(node)) {
                     notDead.add(hold.id());
                 }
-                if (wasDead && grid.isLive(node)) {
+                if (wasDead
+                        && ((grid.reachesSource(node)
+                                        && !previousEvidence.sourceHolds().contains(hold.id()))
+                                || (grid.reachesLiveSensor(node)
+                                        && !previousEvidence.sensorHolds().contains(hold.id())))) {
                     energized.add(hold);
                 }
             }

@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The readings and baselines that raise and end an alarm.
  *
  * <pre>
- * G - bus - Q0 - work (V, Q8)
+ * G - bus - Q0 - work (V, V2, Q8)
  * </pre>
  */
 class AlarmEvidenceTest {
@@ -27,7 +29,8 @@ class AlarmEvidenceTest {
             .addSource("G", "bus")
             .addBreaker("Q0", "bus", "work", Position.OPEN)
             .addEarthingSwitch("Q8", "work", Position.OPEN)
-            .addSensor("V", "work");
+            .addSensor("V", "work")
+            .addSensor("V2", "work");
     private final TestInterlock interlock = new TestInterlock(network.buildDefinition());
     private final GridScanner scanner = new GridScanner();
 
@@ -35,6 +38,65 @@ class AlarmEvidenceTest {
     void connectStations() {
         interlock.connectStations();
         interlock.changePoint("V", PointValue.DEAD);
+        interlock.changePoint("V2", PointValue.DEAD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V, LIVE", "Q0, CLOSED"})
+    void keepsTheAlarmsBesideASensorThatIsStuckAtDead(String point, PointValue liveValue) {
+        addHold();
+        interlock.changePoint("Q8", PointValue.CLOSED);
+        changeAndScan(point, liveValue);
+
+        changeAndScan(point, PointValue.BAD_QUALITY);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE, AlarmCode.EARTHED_SECTION_LIVE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V, LIVE, DEAD", "Q0, CLOSED, OPEN"})
+    void raisesAClearedHoldAlarmOnlyAfterItsCauseHasEnded(String point, PointValue liveValue, PointValue deadValue) {
+        addHold();
+        changeAndScan(point, liveValue);
+        clearAlarm(AlarmCode.HELD_SECTION_LIVE);
+
+        changeAndScan(point, PointValue.BAD_QUALITY);
+        interlock.reloadFollower();
+        changeAndScan(point, liveValue);
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
+
+        changeAndScan(point, deadValue);
+        changeAndScan(point, liveValue);
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesAClearedHoldAlarmWhenASourceReachesASectionWithAFailedSensor() {
+        addHold();
+        changeAndScan("V", PointValue.LIVE);
+        clearAlarm(AlarmCode.HELD_SECTION_LIVE);
+        changeAndScan("V", PointValue.BAD_QUALITY);
+
+        changeAndScan("Q0", PointValue.CLOSED);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void endsTheAlarmOfABackFedLoadOnlyWithNewEvidenceOfASupply() {
+        interlock.approveChange(
+                interlock.proposeModel(network.addLoad("TOWN", "work").buildDefinition()));
+        interlock.connectStations();
+        interlock.changePoint("V", PointValue.LIVE);
+        changeAndScan("Q0", PointValue.CLOSED);
+        changeAndScan("Q0", PointValue.OPEN);
+
+        changeAndScan("Q0", PointValue.BAD_QUALITY);
+        assertThat(listActiveCodes()).contains(AlarmCode.LOADS_LOST);
+
+        changeAndScan("V", PointValue.DEAD);
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.LOADS_LOST);
     }
 
     @Test
@@ -92,9 +154,7 @@ class AlarmEvidenceTest {
     @Test
     void raisesAClearedLinkAlarmOnlyWhenTheLinkIsLostAgain() {
         runScans(9, "A");
-        Request clearing = new Request.ClearAlarm(
-                null, interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A").id(), "planned work", null);
-        List.of("alice", "bob").forEach(user -> interlock.submitRequest(user, clearing));
+        clearAlarm(AlarmCode.LINK_LOST);
 
         runScans(9, "A");
         assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNull();
@@ -114,6 +174,17 @@ class AlarmEvidenceTest {
         runScans(9, "A");
 
         assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNotNull();
+    }
+
+    private void clearAlarm(AlarmCode code) {
+        Request clearing = new Request.ClearAlarm(
+                null, interlock.getState().findAlarm(code, "A").id(), "planned work", null);
+        List.of("alice", "bob").forEach(user -> interlock.submitRequest(user, clearing));
+    }
+
+    private void changeAndScan(String point, PointValue value) {
+        interlock.changePoint(point, value);
+        scanGrid();
     }
 
     private void addHold() {

@@ -26,6 +26,7 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
     private final List<String> mismatches = new ArrayList<>();
     private final List<String> restores = new ArrayList<>();
     private final List<DecisionRange> unreplayed = new ArrayList<>();
+    private StoredEntry lastJournaledEntry = StoredEntry.ORIGIN;
     private boolean isRangeOpen;
     private long nextVersion;
 
@@ -48,14 +49,15 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
     private AuditReport createReport(History history) {
         String lastHash = null;
         try {
-            lastHash = archive.verifyHashChain();
+            archive.verifyHashChain();
             archive.scanEntries(0, this::countEntry);
+            lastHash = lastJournaledEntry.formatHash();
             HistoryReplayer.replayHistory(history, 0, this);
         } catch (CorruptStoreException | InvalidInputException e) {
             addMismatch(String.valueOf(e.getMessage()));
         }
         return new AuditReport(
-                archive.getLastVersion(),
+                lastHash == null ? archive.getLastVersion() : lastJournaledEntry.networkVersion(),
                 lastHash,
                 decisionCount,
                 replayedDecisionCount,
@@ -69,6 +71,9 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
     private boolean countEntry(StoredEntry stored) {
         ArchiveEntry entry = stored.decodeEntry();
         decisionCount += countDecisions(entry);
+        if (entry.hasJournalRecord()) {
+            lastJournaledEntry = stored;
+        }
         if (entry.restore() != null) {
             restores.add("network version " + entry.networkVersion() + ": "
                     + entry.restore().description());

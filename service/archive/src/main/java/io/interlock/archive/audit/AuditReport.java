@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of an audit.
  *
- * @param lastHash the end of the hash chain, or null if the chain is broken
+ * @param lastHash that of {@code lastVersion}, the last entry with a journal record, or null if the chain is broken
  * @param replayedDecisionCount the archived decisions within this replica's history, which were decided again
  * @param unreplayed the decisions within the history that this evaluator did not provably make
  * @param pendingEntryCount the entries in the history that are newer than the archive, as after a crash

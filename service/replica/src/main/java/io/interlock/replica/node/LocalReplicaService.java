@@ -153,13 +153,13 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
-    public CompletableFuture<Void> addMember(String replicaId, String address) {
-        return runClusterOperation(new LeaderOperation.AddMember(replicaId, address));
+    public CompletableFuture<Void> addMember(String user, String replicaId, String address) {
+        return changeMembership(new LeaderOperation.AddMember(replicaId, address, user));
     }
 
     @Override
-    public CompletableFuture<Void> removeMember(String replicaId) {
-        return runClusterOperation(new LeaderOperation.RemoveMember(replicaId));
+    public CompletableFuture<Void> removeMember(String user, String replicaId) {
+        return changeMembership(new LeaderOperation.RemoveMember(replicaId, user));
     }
 
     @Override
@@ -171,6 +171,11 @@ final class LocalReplicaService implements ReplicaService {
     @Override
     public CompletableFuture<Backup> createBackup() {
         return queries.createBackup();
+    }
+
+    private CompletableFuture<Void> changeMembership(LeaderOperation operation) {
+        return runClusterOperation(
+                FormatConverter.convertToLevel(operation, context.committed().getPublishedFormatLevel()));
     }
 
     private CompletableFuture<Void> runClusterOperation(LeaderOperation operation) {

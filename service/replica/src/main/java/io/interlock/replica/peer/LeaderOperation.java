@@ -32,10 +32,19 @@ public sealed interface LeaderOperation {
     record Decide(Submission submission) implements LeaderOperation {}
 
     /** Adds a member, or changes its address. */
-    record AddMember(String replicaId, String address) implements LeaderOperation {}
+    record AddMember(
+            String replicaId,
+            String address,
+
+            @SinceLevel(value = 4, omittable = true) @Nullable
+            String user) implements LeaderOperation {}
 
     /** Removes a member. */
-    record RemoveMember(String replicaId) implements LeaderOperation {}
+    record RemoveMember(
+            String replicaId,
+
+            @SinceLevel(value = 4, omittable = true) @Nullable
+            String user) implements LeaderOperation {}
 
     /** Makes {@code targetId} the leader. Without one, it ends the leadership of {@code term}, and a later leader only confirms. */
     record TransferLeadership(

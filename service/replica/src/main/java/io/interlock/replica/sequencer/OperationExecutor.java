@@ -3,12 +3,14 @@ package io.interlock.replica.sequencer;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.MembershipChange;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.LeaderOperation;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs on the leader the operations that replicas route to it. */
@@ -39,7 +42,6 @@ public final class OperationExecutor {
     }
 
     public void executeOperation(Sequencer sequencer, OperationRequest request, Consumer<OperationResult> callback) {
-        ReplicatedLog log = context.environment().log();
         // The sequencer checks the token of a request itself, after its wait in the queue.
         if (!(request.operation() instanceof LeaderOperation.Decide) && !sequencer.isTokenValid(request.tokenHash())) {
             sequencer.runAfterCommit(() -> callback.accept(new OperationResult.Rejected(Rejection.INVALID_TOKEN)));
@@ -54,10 +56,43 @@ public final class OperationExecutor {
                         callback.accept(new OperationResult.Rejected(rejection));
                     }
                 });
-            case LeaderOperation.AddMember add -> reportResult(log.addMember(add.replicaId(), add.address()), callback);
-            case LeaderOperation.RemoveMember remove -> reportResult(log.removeMember(remove.replicaId()), callback);
+            case LeaderOperation.AddMember add ->
+                changeMembership(sequencer, add.user(), add.replicaId(), add.address(), callback);
+            case LeaderOperation.RemoveMember remove ->
+                changeMembership(sequencer, remove.user(), remove.replicaId(), null, callback);
             case LeaderOperation.TransferLeadership transfer -> transferLeadership(transfer, request.term(), callback);
         }
+    }
+
+    /**
+     * Commits the record of the request first, so that no change lacks one.
+     *
+     * @param user null below format level 4, which has no such records
+     * @param address null for a removal
+     */
+    private void changeMembership(
+            Sequencer sequencer,
+            @Nullable String user,
+            String replicaId,
+            @Nullable String address,
+            Consumer<OperationResult> callback) {
+        ReplicatedLog log = context.environment().log();
+        Supplier<CompletableFuture<Void>> change =
+                () -> address == null ? log.removeMember(replicaId) : log.addMember(replicaId, address);
+        if (user == null) {
+            reportResult(change.get(), callback);
+            return;
+        }
+        sequencer.submitReport(new EntryContent.Membership(new MembershipChange(user, replicaId, address, false)));
+        sequencer.runAfterCommit(() -> reportResult(
+                change.get(),
+                result -> context.getLoop().execute(() -> {
+                    if (result instanceof OperationResult.Committed && !sequencer.isClosed()) {
+                        sequencer.submitReport(
+                                new EntryContent.Membership(new MembershipChange(user, replicaId, address, true)));
+                    }
+                    callback.accept(result);
+                })));
     }
 
     private void transferLeadership(

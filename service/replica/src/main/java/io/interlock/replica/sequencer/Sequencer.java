@@ -6,6 +6,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.RejectedRequest;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
@@ -224,6 +225,10 @@ public final class Sequencer {
         }
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     public void close() {
         isClosed = true;
         hardRequests.close();
@@ -374,6 +379,10 @@ public final class Sequencer {
             }
             replyAfterCommit(request, receipt.reply());
         } catch (RejectedException e) {
+            if (e.getRejection().kind() == Rejection.Kind.CONFLICT && ReceiptKey.of(request.submission()) != null) {
+                // A delayed copy of the request would otherwise take effect once the state has changed.
+                submitReport(new EntryContent.Conflict(request.submission(), e.getRejection()));
+            }
             rejectRequest(request, e.getRejection());
         } catch (RuntimeException e) {
             speculative.recoverFromError(e);
@@ -389,9 +398,11 @@ public final class Sequencer {
     private void replayReceipt(QueuedRequest request, Receipt original) {
         if (original.submission().equals(request.submission())) {
             context.metrics().replayedRequests().increment();
-            replyAfterCommit(
-                    request,
-                    original.reply() instanceof Decision decision ? decision.markReplayed() : original.reply());
+            switch (original.reply()) {
+                case RejectedRequest rejected -> rejectRequest(request, rejected.rejection());
+                case Decision decision -> replyAfterCommit(request, decision.markReplayed());
+                default -> replyAfterCommit(request, original.reply());
+            }
         } else {
             String requestId = original.submission().request().requestId();
             rejectRequest(
@@ -406,7 +417,7 @@ public final class Sequencer {
         pipeline.runAfterCommit(() -> request.callback().accept(new OperationResult.Committed(reply)));
     }
 
-    /** A rejection has no entry whose commit would prove that this replica still leads, so a read barrier does. */
+    /** A rejection may have no entry whose commit would prove that this replica still leads, so a read barrier does. */
     private void rejectRequest(QueuedRequest request, Rejection rejection) {
         pipeline.runAfterCommit(() -> context.readBarrier().runAfterBarrier(new CompletableFuture<>(), () -> {
             if (!isClosed) {

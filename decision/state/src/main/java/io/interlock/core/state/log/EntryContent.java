@@ -4,10 +4,13 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.GridSettings;
+import io.interlock.core.api.MembershipChange;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Rejection;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.RelayedCommand;
@@ -36,6 +39,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Findings.class, name = "findings"),
     @JsonSubTypes.Type(value = EntryContent.Observations.class, name = "observations"),
     @JsonSubTypes.Type(value = EntryContent.InitialSettings.class, name = "initialSettings"),
+    @JsonSubTypes.Type(value = EntryContent.Conflict.class, name = "conflict"),
+    @JsonSubTypes.Type(value = EntryContent.Membership.class, name = "membership"),
     @JsonSubTypes.Type(value = EntryContent.Answer.class, name = "answer")
 })
 public sealed interface EntryContent {
@@ -149,6 +154,14 @@ public sealed interface EntryContent {
             this(receipt, permit, List.of(), null);
         }
     }
+
+    /** A request that conflicted with the state. It only binds the {@code requestId} to that reply. */
+    @SinceLevel(4)
+    record Conflict(Submission submission, Rejection rejection) implements EntryContent {}
+
+    /** Records a change of the replica set, which the consensus layer carries out. */
+    @SinceLevel(4)
+    record Membership(MembershipChange change) implements EntryContent {}
 
     /** The changed link problems of one gateway. An empty text ends a problem. */
     @SinceLevel(2)

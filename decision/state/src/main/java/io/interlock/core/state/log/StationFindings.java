@@ -3,6 +3,7 @@ package io.interlock.core.state.log;
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the last scan of the grid found at one station. Alarms follow from the difference to the next scan.
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param contradictingSensors the sensors for which VOLTAGE_CONTRADICTS_TOPOLOGY was raised
  * @param gateways the gateways that were linked and have no alarm; under {@code Alarm.NO_STATION}, those of any station
  * @param lostIds the station if LINK_LOST was raised since it was last fresh; under {@code Alarm.NO_STATION}, likewise the replicas
+ * @param liveEvidence null if there is none
  */
 public record StationFindings(
         String station,
@@ -21,12 +23,13 @@ public record StationFindings(
         List<String> liveEarths,
         List<String> contradictingSensors,
         @SinceLevel(3) List<String> gateways,
-        @SinceLevel(value = 4, omittable = true) List<String> lostIds) {
-    /** The first format level that stores {@code lostIds}, and enters a new hold in {@code deadHolds} at once. */
+        @SinceLevel(value = 4, omittable = true) List<String> lostIds,
+        @SinceLevel(value = 4, omittable = true) @Nullable LiveEvidence liveEvidence) {
+    /** The first format level that stores {@code lostIds} and {@code liveEvidence}, and enters a new hold in {@code deadHolds} at once. */
     public static final int BASELINE_LEVEL = 4;
 
     public static StationFindings ofGateways(String station, List<String> gateways) {
-        return new StationFindings(station, List.of(), List.of(), List.of(), List.of(), gateways, List.of());
+        return new StationFindings(station, List.of(), List.of(), List.of(), List.of(), gateways, List.of(), null);
     }
 
     public StationFindings withAddedDeadHolds(List<String> added) {
@@ -37,10 +40,12 @@ public record StationFindings(
                 liveEarths,
                 contradictingSensors,
                 gateways,
-                lostIds);
+                lostIds,
+                liveEvidence);
     }
 
     public StationFindings withLostIds(List<String> ids) {
-        return new StationFindings(station, suppliedLoads, deadHolds, liveEarths, contradictingSensors, gateways, ids);
+        return new StationFindings(
+                station, suppliedLoads, deadHolds, liveEarths, contradictingSensors, gateways, ids, liveEvidence);
     }
 }

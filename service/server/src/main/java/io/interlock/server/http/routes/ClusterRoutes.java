@@ -65,7 +65,7 @@ final class ClusterRoutes {
                         .replyWith(
                                 ReplicaStatus.class,
                                 exchange -> getStatusAfter(context.bindService(exchange)
-                                        .removeMember(exchange.getParameter("replicaId")))),
+                                        .removeMember(exchange.getUser().name(), exchange.getParameter("replicaId")))),
                 Route.define(POST, "/v1/cluster/leadership-transfer", "Move leadership to another replica")
                         .setAccess(Access.ADMINISTRATOR)
                         .addQueryParameter(
@@ -102,7 +102,8 @@ final class ClusterRoutes {
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(String.valueOf(e.getMessage()), e);
         }
-        return getStatusAfter(context.bindService(exchange).addMember(member.replicaId(), member.address()));
+        return getStatusAfter(context.bindService(exchange)
+                .addMember(exchange.getUser().name(), member.replicaId(), member.address()));
     }
 
     private CompletableFuture<ReplicaStatus> getStatusAfter(CompletableFuture<Void> operation) {

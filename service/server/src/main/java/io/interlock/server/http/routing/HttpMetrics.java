@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latency of each route, and the outcomes of the decisions that this replica returned. */
 final class HttpMetrics {
+    private static final Duration MAX_DECISION_DURATION = Duration.ofMillis(250);
     private static final Duration[] LATENCY_BUCKETS = IntStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1000)
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
@@ -24,8 +25,10 @@ final class HttpMetrics {
     private final List<Counter> decisionsByOutcome;
     private final List<Counter> refusalsByReason;
     private final MeterProvider<Timer> latencies;
-    /** Exists from the start, because Prometheus computes no increase for the first sample of a series. */
+    // These exist from the start, because Prometheus computes no increase for the first sample of a series.
     private final Counter internalErrors;
+    private final Counter overloadResponses;
+    private final Counter slowDecisions;
 
     HttpMetrics(MeterRegistry registry) {
         decisionsByOutcome = Stream.of(Outcome.values())
@@ -43,18 +46,34 @@ final class HttpMetrics {
         internalErrors = Counter.builder("interlock.http.internal.errors")
                 .description("Responses with status 500")
                 .register(registry);
+        overloadResponses = Counter.builder("interlock.http.overload.responses")
+                .description("Responses with status 429")
+                .register(registry);
+        slowDecisions = Counter.builder("interlock.http.slow.decisions")
+                .description("Commands and dispatches that were answered after more than 250 ms")
+                .register(registry);
         latencies = Timer.builder("interlock.http.request.duration")
                 .description("Time from the request's header to its response")
                 .serviceLevelObjectives(LATENCY_BUCKETS)
                 .withRegistry(registry);
     }
 
+    /** Counts a problem document, also of a request that reached no route. */
+    void recordProblem(int status) {
+        if (status == 500) {
+            internalErrors.increment();
+        } else if (status == 429) {
+            overloadResponses.increment();
+        }
+    }
+
     void recordResponse(Route route, int status, long durationNs, @Nullable Object reply) {
         latencies
                 .withTags("method", route.method().name(), "route", route.path(), "status", Integer.toString(status))
                 .record(Duration.ofNanos(durationNs));
-        if (status == 500) {
-            internalErrors.increment();
+        if (durationNs > MAX_DECISION_DURATION.toNanos()
+                && (route.path().equals("/v1/commands") || route.path().endsWith("/dispatch"))) {
+            slowDecisions.increment();
         }
         if (reply instanceof Decision decision && !decision.replayed()) {
             decisionsByOutcome.get(decision.outcome().ordinal()).increment();

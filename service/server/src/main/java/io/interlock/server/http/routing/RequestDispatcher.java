@@ -264,7 +264,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         }
     }
 
-    private static void sendProblem(HttpServerRequest request, Reservation reservation, Throwable error) {
+    private void sendProblem(HttpServerRequest request, Reservation reservation, Throwable error) {
         HttpServerResponse response = request.response();
         if (response.closed() || response.headWritten()) {
             if (!response.ended()) {
@@ -275,6 +275,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             return;
         }
         Content content = prepareProblem(response, error);
+        metrics.recordProblem(response.getStatusCode());
         int byteCount = content.body().length();
         reservation.endResponse(byteCount, byteCount, () -> sendContent(response, content));
     }

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Serves routes through a {@link RequestDispatcher}. Each user's token is the user's name. */
 final class TestDispatcher implements AutoCloseable {
     final Set<String> revokedTokens = ConcurrentHashMap.newKeySet();
+    final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     final AtomicInteger authenticationCount = new AtomicInteger();
     private final Vertx vertx = Vertx.vertx();
     private final HttpClientAgent client;
@@ -31,10 +32,7 @@ final class TestDispatcher implements AutoCloseable {
                                 .setMaxConcurrentStreams(100_000)
                                 .setMaxHeaderListSize(32 << 10)))
                 .requestHandler(new RequestDispatcher(
-                        List.of(routes),
-                        (token, access) -> authenticateToken(token),
-                        () -> "LEADER",
-                        new SimpleMeterRegistry()))
+                        List.of(routes), (token, access) -> authenticateToken(token), () -> "LEADER", registry))
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
