@@ -5,5 +5,6 @@
 - **Cause:** Orders followed only their own devices.
 - **Fix:** An order in progress stops when a trip disconnects a switch that it has closed or is closing.
 - **Cost:** Needs format level 4. A graph search for each trip while orders run, not measured. A completed order is not stopped.
+  The orders that waited for it start, but like all orders may not energize the tripped circuit without a release.
 - **Test:** `OrderCircuitTest.stopsAfterACloseThatTripsAnUpstreamBreaker` failed without the fix, and passes with it.
 - **Rerun:** The bug has no script.

@@ -118,6 +118,7 @@ final class TagDecider {
             throw RejectedException.createForbidden("User '" + user.name() + "' is not an owner of tag " + tag.id()
                     + "; its owners are " + tag.owners());
         }
+        DecisionContext.requireAuthority(user, tag.stations());
         return tag.withoutOwner(user.name());
     }
 

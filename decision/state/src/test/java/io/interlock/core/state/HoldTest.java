@@ -6,12 +6,15 @@ import static io.interlock.core.state.StateFixtures.assertAccepted;
 import static io.interlock.core.state.StateFixtures.assertRefused;
 import static io.interlock.core.state.StateFixtures.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Role;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
@@ -43,6 +46,16 @@ class HoldTest {
             assertAccepted(interlock.requestPermit("bob", "U", OPEN));
         }
         assertRefused(interlock.requestAndDispatch("B1", OPEN), ReasonCode.PERMIT_CONFLICT);
+    }
+
+    @Test
+    void keepsTheHoldOfAnOwnerWhoMayNoLongerOperate() {
+        TestInterlock interlock = StateFixtures.createInterlock();
+        Tag hold = addHold(interlock, "b.spur");
+        interlock.applyChange(new AdminAction.UpdateUser(TestInterlock.createUser("carol", Role.VIEWER)));
+
+        assertThatThrownBy(() -> interlock.submitRequest("carol", new Request.RemoveTag(null, hold.id())))
+                .hasMessageContaining("no authority");
     }
 
     @Test

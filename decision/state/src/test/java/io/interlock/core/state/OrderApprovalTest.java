@@ -1,11 +1,17 @@
 package io.interlock.core.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Decision;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.Role;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
+import io.interlock.core.state.order.OrderRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +26,35 @@ class OrderApprovalTest extends AbstractOrderTest {
         interlock.submitRequest("bob", new OrderRequest.ApproveOrder(null, reversal));
         startOrder(reversal);
         runStep("alice", createStep(reversal, "Q1", Action.OPEN));
+    }
+
+    @Test
+    void requiresApprovalToUndoAStepThatEndsAfterTheCancellation() {
+        String id = startApprovedOrder("Q1", "Q2");
+        Decision step = (Decision) interlock.submitRequest("alice", createStep(id, "Q1", Action.CLOSE));
+        interlock.submitRequest("alice", new OrderRequest.CancelOrder(null, id, null));
+        interlock.executeInField(step);
+
+        assertThat(OrderRules.findReversedOrder(
+                        interlock.getState().getOrders(), List.of(new OrderStep("Q1", Action.OPEN, false, null))))
+                .isEqualTo(id);
+    }
+
+    @Test
+    void marksADepartureAfterTheWallClockHasSteppedBack() {
+        String id = startClosing("Q1", "Q2");
+        runStep("alice", createStep(id, "Q1", Action.CLOSE));
+        SwitchingOrder order = getOrder(id);
+        interlock.changePoint("Q1", PointValue.OPEN);
+        OrderStep resolved = order.steps()
+                .getFirst()
+                .withInterruption(new OrderStep.Interruption(interlock.getNowMs() + 3_600_000, "Tripped.", "alice"));
+
+        SwitchingOrder marked = OrderRules.markDepartures(
+                interlock.getState(),
+                order.withSteps(List.of(resolved, order.steps().getLast()), 1));
+
+        assertThat(marked.steps().getFirst().hasUnresolvedInterruption()).isTrue();
     }
 
     @Test

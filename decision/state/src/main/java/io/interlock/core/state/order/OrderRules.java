@@ -192,7 +192,7 @@ public final class OrderRules {
             if (movement != null
                     && movement.action() != step.action()
                     && movement.networkVersion() > order.startVersion()
-                    && (step.interruption() == null || step.interruption().wallTimeMs() < movement.wallTimeMs())) {
+                    && (step.interruption() == null || step.interruption().wallTimeMs() != movement.wallTimeMs())) {
                 steps.set(index, step.withInterruption(describeDeparture(state, movement)));
             }
         }

@@ -231,6 +231,7 @@ public final class OrderTracker {
         }
         if (order.state() == State.CANCELLED) {
             cancelPermits(order, "was cancelled by " + order.cancelledBy() + ".");
+            markDispatchedSteps(order);
         } else if (order.stopReason() != null) {
             cancelPermits(order, "has stopped. " + order.stopReason());
         } else if (!Objects.equals(order.operator(), previous.operator())) {
@@ -258,6 +259,16 @@ public final class OrderTracker {
             if (order != null) {
                 pendingIds.addAll(table.getDependentIds(order.id()));
                 table.publishOrder(order.markCancelled(cancelled.cancelledBy(), reason), transaction);
+            }
+        }
+    }
+
+    /** A cancelled order no longer follows its devices, so a step that can still move one counts as its movement. */
+    private void markDispatchedSteps(SwitchingOrder order) {
+        if (isAtCircuitTripLevel() && order.approver() != null) {
+            for (Permit permit : OrderRules.listOutstandingPermits(state, order)) {
+                table.storeMark(table.getMark(permit.device())
+                        .withApprovedMove(new SwitchMark.ApprovedMove(order.id(), permit.action())));
             }
         }
     }
