@@ -1,11 +1,5 @@
 # Fixes that were written but not verified
 
-The patches in `patches/` are not part of the product. Delete each once it is applied or rejected.
-
-| Patch | Bugs | State |
-| --- | --- | --- |
-| `console.patch` | console-1 onwards | Work in progress. |
-
 Not attempted:
 
 - **proxy-22.** The specification ends `WRONG_DEVICE_MOVED` whenever the commanded switch arrives. Ending it only while the command can act would keep openings locked after a slow command.

@@ -9,6 +9,7 @@ const TOKEN_KEY = "interlock-token";
 const UNRESOLVED_REQUEST_KEY = "interlock-unresolved-request";
 
 const signOutListeners = [];
+const abortControllersByBaseUrl = new Map();
 let baseUrls = [location.origin];
 let currentIndex = 0;
 let user = null;
@@ -74,6 +75,20 @@ export function switchReplica(failedUrl) {
   }
 }
 
+/** Leaves a replica whose event stream has failed. Its calls with `options.followsStream` continue on the next one. */
+export function abandonReplica(failedUrl) {
+  switchReplica(failedUrl);
+  abortControllersByBaseUrl.get(failedUrl)?.abort();
+  abortControllersByBaseUrl.delete(failedUrl);
+}
+
+function getAbandonSignal(baseUrl) {
+  if (!abortControllersByBaseUrl.has(baseUrl)) {
+    abortControllersByBaseUrl.set(baseUrl, new AbortController());
+  }
+  return abortControllersByBaseUrl.get(baseUrl).signal;
+}
+
 export async function sendRequest(url, options, token = getToken()) {
   const response = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } });
   if (response.status === 401 && token !== null && token === getToken()) {
@@ -82,9 +97,10 @@ export async function sendRequest(url, options, token = getToken()) {
   return response;
 }
 
-async function attemptCall(url, request, { token, timeoutMs = ATTEMPT_TIMEOUT_MS, isDownload }) {
+async function attemptCall(url, request, { token, timeoutMs = ATTEMPT_TIMEOUT_MS, isDownload }, abandonSignal) {
+  const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), abandonSignal].filter(Boolean));
   try {
-    const response = await sendRequest(url, { ...request, signal: AbortSignal.timeout(timeoutMs) }, token);
+    const response = await sendRequest(url, { ...request, signal }, token);
     return { status: response.status, reply: await (isDownload && response.ok ? response.blob() : response.json()) };
   } catch {
     return { status: 503, reply: { detail: "No replica responds" } };
@@ -96,16 +112,18 @@ async function attemptCall(url, request, { token, timeoutMs = ATTEMPT_TIMEOUT_MS
  * `options.timeoutMs` limits one attempt.
  */
 export async function callApi(method, path, body, options = {}) {
-  const deadlineMs = performance.now() + RETRY_PERIOD_MS;
+  const startTimeMs = performance.now();
   // A retry must not use the token of a user who signed in meanwhile.
   const attemptOptions = { token: getToken(), ...options };
   for (;;) {
     const baseUrl = getBaseUrl();
-    const { status, reply } = await attemptCall(baseUrl + path, { method, body }, attemptOptions);
+    const abandonSignal = options.followsStream ? getAbandonSignal(baseUrl) : null;
+    const { status, reply } = await attemptCall(baseUrl + path, { method, body }, attemptOptions, abandonSignal);
     if (status < 300) {
       return reply;
     }
-    if (status !== 503 || performance.now() > deadlineMs) {
+    const retryPeriodMs = abandonSignal?.aborted ? options.timeoutMs : RETRY_PERIOD_MS;
+    if (status !== 503 || performance.now() - startTimeMs > retryPeriodMs) {
       throw new ApiError(status, reply.detail);
     }
     switchReplica(baseUrl);
@@ -149,12 +167,17 @@ export async function submitRequest(method, path, body = {}, isObsolete = () => 
   return isRetry && reply.replayed && (await isObsolete(reply)) ? submitRequest(method, path, body) : reply;
 }
 
+/** Returns whether the request that failed with `error` may have taken effect. */
+export function isOutcomeUnknown(error) {
+  return [429, 503].includes(error.status);
+}
+
 async function sendLoggedRequest(method, path, body, requestId) {
   let isResolved = true;
   try {
     return await callApi(method, path, JSON.stringify({ requestId, ...body }));
   } catch (error) {
-    isResolved = ![429, 503].includes(error.status);
+    isResolved = !isOutcomeUnknown(error);
     error.message += isResolved ? "" : ". The outcome is unknown. Repeat the request: it takes effect only once.";
     throw error;
   } finally {

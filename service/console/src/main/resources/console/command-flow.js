@@ -1,10 +1,11 @@
 // The life of one command: preview, decision, override, dispatch and result. The permit and the override are the
 // service's, so a new flow for the same command continues with them.
 
-import { encodePath, getResource, getUser, postQuery, submitRequest } from "./api.js";
+import { encodePath, getResource, getUser, isOutcomeUnknown, postQuery, submitRequest } from "./api.js";
+import { registerCommand } from "./notice-store.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REMEDY_TIMEOUT_MS = 30_000;
+const REMEDY_OPTIONS = { timeoutMs: 30_000, followsStream: true };
 const REMEDY_LIFETIME_MS = 10_000;
 
 /** Only a dispatch is refused with these codes, so a preview says nothing about them. */
@@ -53,9 +54,10 @@ export class CommandFlow {
 
   /**
    * `command` has `device`, `action` and `synchronize`, and optionally `station`, `orderId` and `isLoadBreaking`.
-   * `onChange` is called after any field may have changed.
+   * `onChange` is called after any field may have changed. A refusal becomes a notice unless `isVisible()` holds.
    */
-  constructor(command, onChange) {
+  constructor(command, onChange, isVisible = () => true) {
+    this.isVisible = isVisible;
     this.command = command;
     this.onChange = onChange;
   }
@@ -64,11 +66,9 @@ export class CommandFlow {
   async requestPermit(dispatch = false) {
     const overrideId = this.override?.state === "APPROVED" ? this.override.id : null;
     const request = { ...this.#getOperation(), orderId: this.command.orderId, overrideId, dispatch };
-    // The user acts on the present state, which the result of an earlier click with a lost reply does not describe.
+    // An earlier request with a lost reply is replaced by a new one only if it has sent nothing to the field.
     const isObsolete = async ({ permitId }) =>
-      !permitId ||
-      (dispatch && request.action === "OPEN") ||
-      !isOutstanding(await getResource(encodePath`/v1/permits/${permitId}`));
+      !permitId || (!dispatch && !isOutstanding(await getResource(encodePath`/v1/permits/${permitId}`)));
     await this.#submitForDecision("/v1/commands", request, isObsolete);
   }
 
@@ -83,7 +83,7 @@ export class CommandFlow {
   async loadRemedy() {
     this.#remedyDueTimeMs = Infinity;
     await this.#pollFields(async () => ({
-      remedy: await postQuery("/v1/remedies", this.#getOperation(), { timeoutMs: REMEDY_TIMEOUT_MS }),
+      remedy: await postQuery("/v1/remedies", this.#getOperation(), REMEDY_OPTIONS),
     }));
     this.#remedyDueTimeMs = performance.now() + REMEDY_LIFETIME_MS;
     this.onChange();
@@ -112,7 +112,7 @@ export class CommandFlow {
     this.#pollTimeMs = isDue ? performance.now() : this.#pollTimeMs;
     const loaders = [
       isDue && !isOutstanding(this.permit) && this.#loadPreview,
-      isDue && !this.permit && this.#findOwnPermit,
+      isDue && !isOutstanding(this.permit) && this.#findOwnPermit,
       isOutstanding(this.permit) && this.#loadPermit,
       (isOpenOverride(this.override) || (isDue && !this.permit)) && this.#loadOverride,
     ];
@@ -135,10 +135,26 @@ export class CommandFlow {
   }
 
   async #submitForDecision(path, request, isObsolete) {
-    const decision = await submitRequest("POST", path, request, isObsolete);
+    const reportResult = registerCommand(this.command);
+    const reportRefusal = (detail) => reportResult(this.isVisible() ? null : { state: "REFUSED", detail });
+    const decision = await submitRequest("POST", path, request, isObsolete).catch((error) => {
+      if (isOutcomeUnknown(error)) {
+        reportResult({ state: "UNKNOWN" });
+      } else {
+        reportRefusal(error.message);
+      }
+      throw error;
+    });
     this.applyReply({ decision, permit: decision.permit, isRepeatable: false, remedy: null });
     if (decision.outcome === "REFUSED") {
+      reportRefusal(decision.reasons[0].message);
       this.#reloadRemedy();
+    } else {
+      reportResult(
+        decision.replayed && !this.isVisible()
+          ? { state: "NOT_REPEATED", detail: "An earlier attempt was accepted." }
+          : null,
+      );
     }
   }
 

@@ -15,6 +15,7 @@ import {
 } from "./override-actions.js";
 import { createBasis, createLoadList, createReasons, createRefusal } from "./reasons.js";
 import { createRemedy } from "./remedy-view.js";
+import { formatAction } from "./step-report.js";
 
 function createRequestActions(flow, obstacle) {
   const { command, decision, override } = flow;
@@ -84,9 +85,11 @@ function createPermitStage(flow, obstacle) {
     createElement(
       "p",
       { class: "permit" },
-      "Permit ",
+      `Permit to ${formatAction(permit)} `,
       createBadge(permit.state),
-      isIssued && [" expires in ", createCountdown(permit.expiresAtLogTimeMs)],
+      isIssued
+        ? [" expires in ", createCountdown(permit.expiresAtLogTimeMs)]
+        : createElement("small", {}, ` requested ${formatTime(decision.wallTimeMs)}`),
     ),
     permit.detail !== "" && decision.reasons.length === 0 && createElement("p", {}, permit.detail),
     flow.isRefusalOutdated() ? createOutdatedRefusal(flow) : permit.state !== "COMPLETED" && createRefusal(decision),
@@ -132,6 +135,14 @@ export function createCommandView(flow, stationObstacle = null) {
         "p",
         { class: "note" },
         `This is the result of your request of ${formatTime(decision.wallTimeMs)}, whose first reply was lost.`,
+      ),
+    decision?.replayed &&
+      permit?.state === "COMPLETED" &&
+      !isDone &&
+      createElement(
+        "p",
+        { class: "reason", role: "alert" },
+        `The device is no longer known to be ${command.action === "OPEN" ? "open" : "closed"}, and no new command was sent. Click again to send one.`,
       ),
     permit && createPermitStage(flow, obstacle),
     !permit &&

@@ -144,14 +144,14 @@ export function createBadge(constant) {
   return createElement("span", { class: "badge", "data-value": constant }, formatConstant(constant));
 }
 
-/** `type` distinguishes elements that have the same id. */
-export function formatStationUrl(station, selectedId, type) {
-  const parameters = Object.entries({ id: station, select: selectedId, type }).filter(([, value]) => value);
+/** `type` distinguishes elements that have the same id. `action` selects the command of a switch. */
+export function formatStationUrl(station, selectedId, type, action) {
+  const parameters = Object.entries({ id: station, select: selectedId, type, action }).filter(([, value]) => value);
   return `#station?${new URLSearchParams(parameters)}`;
 }
 
-export function createStationLink(label, station, selectedId, type) {
-  return createElement("a", { href: formatStationUrl(station, selectedId, type) }, label);
+export function createStationLink(label, station, selectedId, type, action) {
+  return createElement("a", { href: formatStationUrl(station, selectedId, type, action) }, label);
 }
 
 /** Returns buttons that create the current page again with the parameter `tab`, and the name that it selects now. */

@@ -59,7 +59,7 @@ export async function findElement(kind, id) {
 }
 
 /** Returns `id`, which becomes a link with its station's name once that is loaded. A switch keeps the id that commands use. */
-export function createElementLink(kind, id) {
+export function createElementLink(kind, id, action) {
   const node = createElement("span", {}, id);
   const lookup = getLookup(kind, id);
   function showLink() {
@@ -68,7 +68,13 @@ export function createElementLink(kind, id) {
       const label = kind === "SWITCH" ? id : name;
       setChildren(
         node,
-        createStationLink(label.includes(stationName) ? label : `${label} at ${stationName}`, station, id, kind),
+        createStationLink(
+          label.includes(stationName) ? label : `${label} at ${stationName}`,
+          station,
+          id,
+          kind,
+          action,
+        ),
       );
     }
   }

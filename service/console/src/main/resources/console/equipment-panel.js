@@ -65,7 +65,8 @@ export function selectEquipment(equipment, operation) {
 function startCommand({ action, synchronize = false }) {
   const { id: device, station } = selected;
   const command = { device, station, action, synchronize, isLoadBreaking: isLoadBreaking(selected) };
-  flow = isSwitch(selected) ? new CommandFlow(command, renderPanel) : null;
+  const isVisible = () => flow?.command === command && element.isConnected && stationState?.station === station;
+  flow = isSwitch(selected) ? new CommandFlow(command, renderPanel, isVisible) : null;
   setChildren(element);
   renderPanel();
   refreshCommand();

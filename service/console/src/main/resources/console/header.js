@@ -1,4 +1,4 @@
-// The navigation bar. It has one row, so rarely used pages are in a menu.
+// The navigation bar. Rarely used pages are in a menu, so that it has one row from a width of 1260 px.
 
 import { signOut } from "./api.js";
 import { describeAuthority } from "./authority.js";
@@ -26,6 +26,7 @@ export function createHeader(user) {
   const listLinks = (isInMenu) =>
     links.filter((link) => Boolean(link.page.isInMenu) === isInMenu).map((link) => link.element);
   const status = createElement("a", { class: "status", href: "#health" });
+  const userLabel = createElement("strong", { class: "user" }, user.name);
   return {
     element: createElement(
       "header",
@@ -34,7 +35,7 @@ export function createHeader(user) {
       createElement("nav", {}, listLinks(false), createMenu(listLinks(true))),
       createSearchBox(),
       status,
-      createElement("strong", { class: "user", title: `${user.name}: ${describeAuthority(user)}` }, user.name),
+      userLabel,
       createButton("Sign out", () => signOut("")),
     ),
     selectPage(name) {
@@ -45,6 +46,7 @@ export function createHeader(user) {
     /** `heartbeat` is null while there is no current data. */
     showHeartbeat(heartbeat) {
       const { id, freshStationCount, stationCount } = heartbeat?.replica ?? {};
+      userLabel.title = `${user.name}: ${describeAuthority(user)}`;
       status.textContent = heartbeat ? `${freshStationCount}/${stationCount} fresh` : "No current data";
       status.title = heartbeat ? `Stations with fresh readings, according to replica ${id}` : "";
       status.classList.toggle("warning", !heartbeat || freshStationCount < stationCount);

@@ -11,7 +11,7 @@ export function formatLocalTime(wallTimeMs) {
   return shifted.toISOString().slice(0, 19).replace("T", " ");
 }
 
-/** `text` is a date, a time of today, or both. A date alone means its start or, with `isEnd`, its end. */
+/** `text` is a date, a time of today, or both. With `isEnd`, a date alone or a time with seconds means its end. */
 export function parseLocalTime(text, isEnd = false) {
   const date = text.trim().match(DATE_PATTERN)?.[0] ?? formatLocalTime(Date.now()).slice(0, 10);
   const time = text.trim().replace(DATE_PATTERN, "").match(TIME_PATTERN);
@@ -20,7 +20,7 @@ export function parseLocalTime(text, isEnd = false) {
     throw new Error(`"${text}" is not a time. Enter it like 2026-01-31 03:12, 2026-01-31 or 03:12.`);
   }
   const [, hours = isEnd ? 24 : 0, minutes = 0, seconds = 0] = time;
-  return result.setHours(hours, minutes, seconds);
+  return result.setHours(hours, minutes, seconds) + (isEnd && time[3] ? 1000 : 0);
 }
 
 function createTimeFilter(name, label, isEnd) {

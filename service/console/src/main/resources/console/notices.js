@@ -6,6 +6,7 @@ import { hasAuthority } from "./authority.js";
 import { describeAction } from "./change-texts.js";
 import { createBadge, createButton, createElement, createStationLink, formatTime, updateChildren } from "./dom.js";
 import { followInbox } from "./inbox.js";
+import { loadNotices, saveNotices } from "./notice-store.js";
 import { createOverrideButton, describeOverrideState } from "./override-actions.js";
 import { createPageLink } from "./page-parts.js";
 import { linkReferences } from "./reasons.js";
@@ -21,7 +22,8 @@ function describeOrder({ id, title, state, author, operator, approver, cancelled
           cancelledBy && ` by ${cancelledBy}`,
           stopReason && `: ${stopReason}`,
         ]
-      : state === "READY" && [createBadge("APPROVED"), ` by ${approver}`];
+      : (stopReason && [createBadge("STOPPED"), ` ${stopReason}`]) ||
+        (state === "READY" && [createBadge("APPROVED"), ` by ${approver}`]);
   return (
     (operator ?? author) === user.name &&
     result && ["Your order ", createPageLink(title, "orders", { id }), " ", result]
@@ -32,6 +34,10 @@ function describeOrder({ id, title, state, author, operator, approver, cancelled
 function describeResource(resource, user) {
   const { type, state, station } = resource;
   const createLink = () => createStationLink(describeCommand(resource), station, resource.device);
+  if (type === "command") {
+    const detail = resource.detail ?? "No reply arrived, so it may or may not have been executed. Check the device.";
+    return ["Your command to ", createLink(), " ", createBadge(state), ` ${detail}`];
+  }
   if (type === "permit") {
     const isOwnCancellation = resource.detail === `Cancelled by ${user.name}.`;
     return (
@@ -85,7 +91,7 @@ function createNotice(key, text, ...actions) {
 }
 
 export function createNoticeList(user) {
-  const eventsByKey = new Map();
+  const eventsByKey = loadNotices(dismissExcessNotices);
   let inboxNotices = [];
   let dismissedItemKeys = new Set();
   const list = createElement("div");
@@ -105,7 +111,12 @@ export function createNoticeList(user) {
         dismissedItemKeys.add(key);
       }
     }
+    saveNotices();
     renderNotices();
+  }
+
+  function dismissExcessNotices() {
+    dismissNotices([...eventsByKey.keys()].slice(0, -MAX_NOTICE_COUNT));
   }
 
   function renderNotices() {
@@ -140,10 +151,11 @@ export function createNoticeList(user) {
       eventsByKey.set(key, event);
     }
     if (wasListed || eventsByKey.has(key)) {
-      dismissNotices([...eventsByKey.keys()].slice(0, -MAX_NOTICE_COUNT));
+      dismissExcessNotices();
     }
   }
 
   const element = createElement("div", { class: "notices", role: "log" }, list, dismissAllButton);
+  renderNotices();
   return { element, inbox, showEvent, renderNotices };
 }

@@ -3,13 +3,20 @@
 import { downloadFile, getResource, getUser, submitRequest } from "./api.js";
 import { createActions, findOperatorObstacle, hasAuthority } from "./authority.js";
 import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
-import { createButton, createElement } from "./dom.js";
+import { createButton, createElement, createLongList } from "./dom.js";
 import { isActiveOrder } from "./order-run.js";
 import { formatCount } from "./page-parts.js";
 import { openReversalPlan } from "./plan-links.js";
 import { createAuthorityWarning, formatStepNumbers, listUnauthorizedRows } from "./step-report.js";
+import { getFormatLevel } from "./stream.js";
 
 const REASON_FIELD = { name: "reason", label: "Reason", required: true, maxlength: 500 };
+const PRECONDITION_FORMAT_LEVEL = 4;
+
+/** Returns the `fields` that bind a request to the displayed state, or none during an upgrade, when they are rejected. */
+export function createPrecondition(fields) {
+  return getFormatLevel() < PRECONDITION_FORMAT_LEVEL ? {} : fields;
+}
 
 async function submitOrderRequest(run, method, suffix, body) {
   try {
@@ -85,20 +92,42 @@ export function createStartAction(run) {
   return createActions(findOperatorObstacle() ?? findStartObstacle(run), createStartButton(run));
 }
 
+function createCancelButton(run, label, fields) {
+  return createButton(`${label}…`, () => {
+    const { title, state: expectedState } = run.order;
+    openDialog(`${label}: ${title}`, fields, label, ({ reason }) =>
+      submitOrderRequest(run, "DELETE", "", { reason, ...createPrecondition({ expectedState }) }),
+    );
+  });
+}
+
+function openResumeDialog(run) {
+  const rows = run.listRows().filter(({ interruption }) => interruption && !interruption.resolvedBy);
+  const causes = createLongList(
+    rows.map(({ number, interruption }) => `Step ${number}: ${interruption.message}`),
+    Infinity,
+  );
+  const expectedInterruptions = rows.map(({ number, interruption }) => ({
+    step: number,
+    wallTimeMs: interruption.wallTimeMs,
+  }));
+  openDialog(`Resume: ${run.order.title}`, [causes, JUSTIFICATION_FIELD], "Resume", ({ justification }) =>
+    submitOrderRequest(run, "POST", "/resume", { justification, ...createPrecondition({ expectedInterruptions }) }),
+  );
+}
+
 export function createApprovalActions(run) {
-  const rejectOrder = ({ reason }) => submitOrderRequest(run, "DELETE", "", { reason });
   return createActions(
     findOperatorObstacle() ?? findApprovalObstacle(run),
     createButton("Approve", () => submitOrderRequest(run, "POST", "/approve"), "primary"),
-    createConfirmedButton("Reject", run.order.title, rejectOrder, [REASON_FIELD]),
+    createCancelButton(run, "Reject", [REASON_FIELD]),
   );
 }
 
 export function createResumeAction(run) {
-  const resumeOrder = ({ justification }) => submitOrderRequest(run, "POST", "/resume", { justification });
   return createActions(
     findControlObstacle(run),
-    createConfirmedButton("Resume", run.order.title, resumeOrder, [JUSTIFICATION_FIELD]),
+    createButton("Resume…", () => openResumeDialog(run)),
   );
 }
 
@@ -125,9 +154,7 @@ export function createOrderTools(run, printOrder) {
       createActions(
         findControlObstacle(run),
         order.state === "IN_PROGRESS" && createButton("Hand over…", () => openHandoverDialog(run)),
-        createConfirmedButton("Cancel order", order.title, () => submitOrderRequest(run, "DELETE", ""), [
-          cancellationNote,
-        ]),
+        createCancelButton(run, "Cancel order", [cancellationNote]),
       ),
   ];
 }

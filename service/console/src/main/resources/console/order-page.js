@@ -178,7 +178,7 @@ export function createOrderPage(orderId) {
   const createStatus = (row) => [
     row.completion
       ? [createBadge("COMPLETED"), createElement("p", { class: "muted" }, describeCompletion(row.completion))]
-      : createVerdict(row),
+      : !run.isOutdated && createVerdict(row),
     createInterruption(row),
   ];
   const table = createLiveTable("Steps", { ...STEP_COLUMNS, Status: createStatus }, () => run.listRows(), {
@@ -191,18 +191,33 @@ export function createOrderPage(orderId) {
     updateChildren(
       verdict,
       run.error && createElement("p", { class: "reason", role: "alert" }, run.error),
-      check && [
-        !isStoppedOrder(check.order) && createConclusion(check.report),
-        check.permit &&
-          createElement(
-            "p",
-            { class: "under-way" },
-            `Step ${check.permit.orderStep.number} is under way: `,
-            createBadge(check.permit.state),
-          ),
-        createAuthorityWarning(check.unauthorizedSteps),
-        createPlanNotes("Side effects", check.sideEffects ?? []),
-      ],
+      run.isOutdated &&
+        createElement(
+          "p",
+          { class: "reason", role: "alert" },
+          "The check of this order is overdue. Its state and steps may be outdated.",
+        ),
+      run.failedPermit &&
+        createElement(
+          "p",
+          { class: "reason failed-step" },
+          `The last attempt of step ${run.failedPermit.orderStep.number}: `,
+          createBadge(run.failedPermit.state),
+          ` ${run.failedPermit.detail}`,
+        ),
+      check &&
+        !run.isOutdated && [
+          !isStoppedOrder(check.order) && createConclusion(check.report),
+          check.permit &&
+            createElement(
+              "p",
+              { class: "under-way" },
+              `Step ${check.permit.orderStep.number} is under way: `,
+              createBadge(check.permit.state),
+            ),
+          createAuthorityWarning(check.unauthorizedSteps),
+          createPlanNotes("Side effects", check.sideEffects ?? []),
+        ],
     );
     if (!run.order) {
       return;
@@ -242,6 +257,7 @@ export function createOrderPage(orderId) {
     },
     onStale: () => run.stopRunning("The console had no current data."),
     onClose() {
+      run.isPageOpen = false;
       run.stopRunning();
       removeEventListener("beforeprint", preparePrint);
     },

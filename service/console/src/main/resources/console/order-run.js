@@ -5,8 +5,10 @@ import { CommandFlow, isOutstanding } from "./command-flow.js";
 import { findElement } from "./element-names.js";
 import { createPoller } from "./live-data.js";
 import { STUDY_OPTIONS } from "./step-report.js";
+import { isStateCurrent } from "./stream.js";
 
 const CHECK_INTERVAL_MS = 1500;
+const MAX_CHECK_DELAY_MS = 3000;
 
 export function isActiveOrder(order) {
   return !["COMPLETED", "CANCELLED"].includes(order.state);
@@ -27,6 +29,12 @@ export class OrderRun {
   /** Whether steps are dispatched without confirmation. */
   isAutomatic = false;
   stopReason = null;
+  /** The permit of the last dispatch of step `stepNumber`, if it has ended without completing. */
+  failedPermit = null;
+  /** Whether `order` and `check` have awaited their update for more than `MAX_CHECK_DELAY_MS`. */
+  isOutdated = false;
+  isPageOpen = true;
+  #loadStartTimeMs = Infinity;
   #stationByDevice = new Map();
   #poller = createPoller(() => this.#reloadOrder(), CHECK_INTERVAL_MS);
 
@@ -42,6 +50,10 @@ export class OrderRun {
   refreshState() {
     this.flow?.refreshState();
     this.#poller.poll();
+    if (!this.isOutdated && this.order && performance.now() - this.#loadStartTimeMs > MAX_CHECK_DELAY_MS) {
+      this.isOutdated = true;
+      this.onChange();
+    }
   }
 
   /** Returns each step with its number, its station if known, and its `result` in the check. */
@@ -86,6 +98,9 @@ export class OrderRun {
   }
 
   runAllSteps() {
+    if (!isStateCurrent()) {
+      throw new Error("The run was not started, because the console has no current data.");
+    }
     this.isAutomatic = true;
     this.stopReason = null;
     if (this.#hasStepFailed()) {
@@ -111,14 +126,28 @@ export class OrderRun {
   async #reloadOrder() {
     const wasStepCompleted = this.flow?.permit?.state === "COMPLETED";
     if (!this.order || isActiveOrder(this.order)) {
+      this.#loadStartTimeMs = performance.now();
       await this.#loadCheck();
+      this.#loadStartTimeMs = Infinity;
+      this.isOutdated = false;
       this.#selectStep(wasStepCompleted);
       this.onChange();
     }
     if (this.isAutomatic) {
       await this.#continueRunning().catch((error) => this.stopRunning(error.message));
     }
+    await this.#loadFailedPermit();
     await this.#lookUpStations();
+  }
+
+  /** A failed request is repeated with the next check. */
+  async #loadFailedPermit() {
+    const permitId = this.order?.steps[this.stepNumber - 1]?.permitId ?? undefined;
+    if (permitId !== this.failedPermit?.id) {
+      const permit = permitId && (await getResource(encodePath`/v1/permits/${permitId}`).catch(() => null));
+      this.failedPermit = permit && !isOutstanding(permit) && permit.state !== "COMPLETED" ? permit : null;
+      this.onChange();
+    }
   }
 
   async #loadCheck() {
@@ -152,18 +181,30 @@ export class OrderRun {
     } else if (!this.flow || wasStepCompleted || next.number !== this.stepNumber) {
       this.flow = this.#createFlow(next);
     }
+    if (
+      next &&
+      this.stepNumber &&
+      next.number !== this.stepNumber &&
+      this.stopReason?.startsWith(`Step ${this.stepNumber} `)
+    ) {
+      this.stopReason = null;
+    }
     this.stepNumber = next?.number;
   }
 
   #createFlow({ step, station }) {
     let permitState;
-    const flow = new CommandFlow({ ...step, station, orderId: this.order.id }, () => {
-      if (flow.permit?.state !== permitState) {
-        permitState = flow.permit?.state;
-        this.invalidateCheck();
-      }
-      this.onChange();
-    });
+    const flow = new CommandFlow(
+      { ...step, station, orderId: this.order.id },
+      () => {
+        if (flow.permit?.state !== permitState) {
+          permitState = flow.permit?.state;
+          this.invalidateCheck();
+        }
+        this.onChange();
+      },
+      () => this.isPageOpen && this.flow === flow && !this.findServiceObstacle(),
+    );
     return flow;
   }
 

@@ -5,6 +5,7 @@ import { openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, createLongList, formatTime, updateChildren } from "./dom.js";
 import { followList } from "./live-data.js";
 import { createLiveTable } from "./live-table.js";
+import { createPrecondition } from "./order-actions.js";
 import { createOrderPage } from "./order-page.js";
 import { isActiveOrder, isStoppedOrder } from "./order-run.js";
 import { createFilters, createPageLink, createProgress, formatCount, matchesText } from "./page-parts.js";
@@ -49,7 +50,8 @@ function confirmCancellation(orders) {
   ];
   openDialog(`Cancel ${formatCount(orders.length, "order")}`, content, "Cancel orders", async () => {
     for (; pending.length > 0; pending.pop()) {
-      await submitRequest("DELETE", encodePath`/v1/orders/${pending.at(-1).id}`);
+      const { id, state: expectedState } = pending.at(-1);
+      await submitRequest("DELETE", encodePath`/v1/orders/${id}`, createPrecondition({ expectedState }));
     }
   });
 }

@@ -78,9 +78,14 @@ function createReleaseActions(permit, user) {
 
 function createRepeatAction(permit) {
   const repeatOpening = async () => {
-    const flow = new CommandFlow({ device: permit.device, action: permit.action }, () => {});
+    const flow = new CommandFlow({ device: permit.device, station: permit.station, action: permit.action }, () => {});
     await flow.requestPermit(true);
     requirePermitted(flow.decision);
+    if (flow.decision.replayed) {
+      throw new Error(
+        `Your opening of ${formatTime(flow.decision.wallTimeMs)} was dispatched, but its reply was lost. Confirm again only to send another.`,
+      );
+    }
   };
   return createActions(
     findStationObstacle(permit.station),

@@ -130,5 +130,5 @@ export function createPlansPage({ parameters }) {
     selectedName === "Supply"
       ? [SUPPLY_FIELDS, parameters.has("scope") && createSupplyStudy(parameters)]
       : [OUTAGE_FIELDS, parameters.has("id") && createOutageStudy(parameters)];
-  return createStudyPage(element, createRequestForm(selectedName, fields, parameters), study);
+  return createStudyPage(study, element, createRequestForm(selectedName, fields, parameters));
 }

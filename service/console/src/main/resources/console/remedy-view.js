@@ -27,6 +27,9 @@ export function createRemedy(flow) {
       createButton("What would clear this?", () => flow.loadRemedy()),
     );
   }
+  if (remedy.reasons.length > 0 && !remedy.plan && remedy.advice.length === 0) {
+    return null;
+  }
   return createElement(
     "div",
     { class: "remedy" },

@@ -1,6 +1,7 @@
 // The network or one station at a past moment. The URL has the version or time `at`, the station `id`, and `select`.
+// With the id of a `decision`, its recorded verdict replaces the what-if of its command at its version.
 
-import { encodePath } from "./api.js";
+import { encodePath, getResource } from "./api.js";
 import { createDiagram } from "./diagram.js";
 import {
   createBadge,
@@ -57,6 +58,8 @@ export function createReplayPage({ parameters }) {
   let diagram = null;
   let diagramKey = null;
   let selection = null;
+  let decision = null;
+  let isRetryDue = false;
 
   const moment = createElement("span", { class: "moment" }, "Loading…");
   const title = createElement("div", { class: "title" });
@@ -95,7 +98,13 @@ export function createReplayPage({ parameters }) {
     if (page === "#station" || page === "#replay") {
       event.preventDefault();
       selection = null;
-      navigateTo({ id: null, select: null, type: null, ...Object.fromEntries(new URLSearchParams(query)) });
+      navigateTo({
+        id: null,
+        select: null,
+        type: null,
+        decision: null,
+        ...Object.fromEntries(new URLSearchParams(query)),
+      });
     }
   }
 
@@ -107,6 +116,9 @@ export function createReplayPage({ parameters }) {
   }
 
   async function stepToEvent(direction) {
+    if (!state) {
+      throw new Error("No state is shown. Select a time first.");
+    }
     const version = state.networkVersion + direction;
     const filters = direction > 0 ? { fromVersion: version, first: "oldest" } : { toVersion: version };
     const [record] = await listRecords(target.id, filters, 1);
@@ -122,7 +134,14 @@ export function createReplayPage({ parameters }) {
     navigateTo({ select: equipment.id, type: null });
   }
 
+  function isDecisionShown(equipment) {
+    return decision?.networkVersion === state.networkVersion && decision.device === equipment.id;
+  }
+
   function createSelection(equipment) {
+    if (isDecisionShown(equipment)) {
+      return { equipment, operation: { action: decision.action, synchronize: decision.synchronize } };
+    }
     const action = state.station.readings[equipment.id] === "OPEN" ? "CLOSE" : "OPEN";
     return { equipment, operation: { action, synchronize: false } };
   }
@@ -153,6 +172,7 @@ export function createReplayPage({ parameters }) {
 
   /** No earlier picture may stay beside a time that could not be loaded. */
   function showFailure(error) {
+    isRetryDue = error.status === 503;
     diagramKey = null;
     moment.textContent = "No state is shown.";
     setChildren(title);
@@ -163,8 +183,12 @@ export function createReplayPage({ parameters }) {
     }
   }
 
-  async function loadTarget({ at, id, select, type }) {
+  async function loadTarget({ at, id, select, type, decision: decisionId }) {
+    isRetryDue = false;
     range = await callReplay("", {});
+    if (decisionId !== decision?.decisionId) {
+      decision = decisionId && (await getResource(encodePath`/v1/decisions/${decisionId}`));
+    }
     const loaded = await callReplay("/state", { at: at ?? range.last.networkVersion, ...(id && { station: id }) });
     const key = JSON.stringify([loaded.overview.modelHash, id]);
     const [nextDiagram, nextRecords] = await Promise.all([
@@ -197,7 +221,12 @@ export function createReplayPage({ parameters }) {
     const previewed = selection;
     if (previewed && isSwitch(previewed.equipment)) {
       const command = { device: previewed.equipment.id, ...previewed.operation };
-      const preview = await callReplay("/what-if", { at: state.networkVersion }, command);
+      // A what-if knows neither the decision's override nor that the outstanding permit is the one dispatched.
+      const isRecorded =
+        isDecisionShown(previewed.equipment) &&
+        decision.action === command.action &&
+        decision.synchronize === command.synchronize;
+      const preview = isRecorded ? decision : await callReplay("/what-if", { at: state.networkVersion }, command);
       if (previewed === selection) {
         renderSelection(preview);
       }
@@ -237,5 +266,9 @@ export function createReplayPage({ parameters }) {
   }
 
   navigateTo({});
-  return { element, query: { types: "heartbeat" }, onEvent() {} };
+  return {
+    element,
+    query: { types: "heartbeat" },
+    onEvent: (type) => type === "heartbeat" && isRetryDue && navigateTo({}),
+  };
 }

@@ -78,7 +78,7 @@ function createRecordList(state, records) {
       record.user && ` ${record.user}:`,
       ` ${record.text}`,
     );
-  const filters = { to: formatLocalTime(state.wallTimeMs + 1000), ...(station && { station }) };
+  const filters = { to: formatLocalTime(state.wallTimeMs), ...(station && { station }) };
   return createElement(
     "section",
     { class: "records" },
@@ -106,10 +106,15 @@ function createPreview({ equipment, operation, preview }, onOperation) {
         ),
     ),
     preview && [
-      createElement("p", { class: "preview" }, "Would have been ", createBadge(preview.outcome)),
+      createElement(
+        "p",
+        { class: "preview" },
+        preview.decisionId ? `The command of ${preview.user} was ` : "Would have been ",
+        createBadge(preview.outcome),
+      ),
       createRefusal(preview),
       preview.outcome !== "REFUSED" &&
-        preview.loadsLost.length > 0 &&
+        preview.loadsLost?.length > 0 &&
         createElement("div", { class: "note" }, createLoadList("Loads lost", preview.loadsLost)),
     ],
   ];

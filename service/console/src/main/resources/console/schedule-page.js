@@ -8,6 +8,7 @@ import { createScheduleView, createStudy, createStudyPage } from "./schedule-vie
 import { STUDY_OPTIONS } from "./step-report.js";
 
 const MAX_FILE_BYTES = 1 << 20;
+const PASTED_TITLE = "Pasted schedule";
 const PASTE_FIELD = {
   name: "text",
   label: "Rows from a spreadsheet, with the header",
@@ -42,17 +43,21 @@ async function openSchedule(title, blob) {
   location.hash = formatUrl("orders", { title, schedule: blob.size > MAX_FILE_BYTES ? "" : await encodeContent(blob) });
 }
 
-export function createUploadButtons() {
+/** `encodedRows` is the URL parameter of a pasted schedule, which the dialog offers for correction. */
+export function createUploadButtons(encodedRows) {
   const fileInput = createElement("input", { type: "file", accept: ".csv,.json,.txt", hidden: true });
   fileInput.addEventListener("change", async () => {
     const [file] = fileInput.files;
     await openSchedule(file.name, file).catch(showError);
     fileInput.value = "";
   });
-  const pasteRows = () =>
-    openDialog("Check a schedule", [PASTE_FIELD], "Check", ({ text }) =>
-      openSchedule("Pasted schedule", new Blob([text])),
+  async function pasteRows() {
+    // The page already reports a parameter that cannot be decoded.
+    const value = new TextDecoder().decode(await decodeContent(encodedRows).catch(() => undefined));
+    openDialog("Check a schedule", [{ ...PASTE_FIELD, value }], "Check", ({ text }) =>
+      openSchedule(PASTED_TITLE, new Blob([text])),
     );
+  }
   return [
     fileInput,
     createButton("Open a CSV or JSON file…", () => fileInput.click()),
@@ -67,7 +72,11 @@ export function createSchedulePage(parameters) {
     return createScheduleView(title, await callApi("POST", "/v1/schedules", content, STUDY_OPTIONS));
   }
   return createStudyPage(
-    createElement("div", { class: "actions tabs" }, createUploadButtons()),
     createStudy(title, "Check again", checkSchedule),
+    createElement(
+      "div",
+      { class: "actions tabs" },
+      createUploadButtons(title === PASTED_TITLE && parameters.get("schedule")),
+    ),
   );
 }

@@ -3,7 +3,15 @@
 import { submitRequest } from "./api.js";
 import { createActions, findOperatorObstacle } from "./authority.js";
 import { openDialog } from "./dialog.js";
-import { createButton, createElement, createLongList, formatConstant, setChildren } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createLongList,
+  formatConstant,
+  formatTime,
+  setChildren,
+} from "./dom.js";
 import { createLiveTable } from "./live-table.js";
 import { createNote, formatUrl } from "./page-parts.js";
 import {
@@ -82,16 +90,36 @@ export function createPlanNotes(title, notes) {
   return notes.length > 0 && createElement("section", {}, createElement("h2", {}, title), notes.map(createPlanNote));
 }
 
+function isNetworkChange(type, data) {
+  if (type === "overview") {
+    return data.stations.length > 0 || Object.keys(data.lines).length > 0;
+  }
+  return type !== "change" || data.resource.state === "APPLIED";
+}
+
 /**
- * Returns a section that shows the content which `compute(refresh)` resolves to, or else only its error. The button
- * `refreshLabel` computes it again.
+ * Returns `{element, onEvent}` of a section that shows the content which `compute(refresh)` resolves to, or else only
+ * its error, and marks it once the network changes. The button `refreshLabel` computes it again.
  */
 export function createStudy(title, refreshLabel, compute) {
   const content = createElement("div", { class: "study-content" });
+  const warning = createElement("div", { class: "study-warning" });
+  const time = createElement("time", { class: "muted" });
   let runCount = 0;
-  async function refresh() {
-    const runNumber = ++runCount;
+  let isDue = false;
+  function refresh() {
+    runCount++;
+    isDue = true;
+    setChildren(warning);
+    setChildren(time);
     setChildren(content, createElement("p", { class: "muted" }, "Computing…"));
+  }
+
+  /** It starts at a heartbeat, so that the stream reports every change that the result may lack. */
+  async function computeContent() {
+    const runNumber = runCount;
+    isDue = false;
+    setChildren(time, `As of ${formatTime(Date.now())}`);
     const result = await compute(refresh).catch((error) =>
       createElement("p", { class: "reason", role: "alert" }, error.message),
     );
@@ -99,16 +127,39 @@ export function createStudy(title, refreshLabel, compute) {
       setChildren(content, result);
     }
   }
+
+  function onEvent(type, data) {
+    if (type === "heartbeat") {
+      if (isDue) {
+        computeContent();
+      }
+    } else if (!isDue && !warning.hasChildNodes() && isNetworkChange(type, data)) {
+      setChildren(
+        warning,
+        createNote(
+          createBadge("OUTDATED"),
+          ` The network may have changed since this result. Choose "${refreshLabel}".`,
+        ),
+      );
+    }
+  }
+
   refresh();
   const heading = createElement(
     "div",
     { class: "heading" },
     createElement("h1", {}, title),
     createButton(refreshLabel, refresh),
+    time,
   );
-  return createElement("section", {}, heading, content);
+  return { element: createElement("section", {}, heading, warning, content), onEvent };
 }
 
-export function createStudyPage(...content) {
-  return { element: createElement("div", { class: "page" }, content), query: { types: "heartbeat" }, onEvent() {} };
+/** `controls` precede the `study`, which is false while none is requested. */
+export function createStudyPage(study, ...controls) {
+  return {
+    element: createElement("div", { class: "page" }, controls, study.element),
+    query: { types: study ? "movement,permit,tag,change,commissioning,overview" : "heartbeat" },
+    onEvent: (type, data) => study.onEvent?.(type, data),
+  };
 }

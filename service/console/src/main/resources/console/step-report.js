@@ -9,7 +9,7 @@ import { createReasons } from "./reasons.js";
 import { getStationName } from "./station-names.js";
 
 /** The options of a request for a check or a plan. */
-export const STUDY_OPTIONS = { timeoutMs: 60_000 };
+export const STUDY_OPTIONS = { timeoutMs: 60_000, followsStream: true };
 
 /** A row is a step with its `number`, and with its `station` and `result` where they are known. */
 export const STEP_COLUMNS = {
@@ -17,7 +17,7 @@ export const STEP_COLUMNS = {
   Station: (row) => row.station && getStationName(row.station),
   Command: (row) => [
     `${formatAction(row)} `,
-    row.station ? createStationLink(row.device, row.station, row.device) : row.device,
+    row.station ? createStationLink(row.device, row.station, row.device, "SWITCH", formatAction(row)) : row.device,
     row.note && createElement("p", { class: "muted" }, row.note),
   ],
 };
@@ -27,7 +27,7 @@ export function formatAction(step) {
 }
 
 export function createStepLink(step) {
-  return [`${formatAction(step)} `, createElementLink("SWITCH", step.device)];
+  return [`${formatAction(step)} `, createElementLink("SWITCH", step.device, formatAction(step))];
 }
 
 export function createVerdict({ result }) {

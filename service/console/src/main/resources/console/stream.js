@@ -3,18 +3,25 @@
 // A heartbeat says how long after the request the state was confirmed. Adding that to the time at which the request was
 // sent gives a lower bound on this machine's clock, so a stream that is delayed on the way counts as old.
 
-import { getBaseUrl, sendRequest, switchReplica } from "./api.js";
+import { abandonReplica, getBaseUrl, sendRequest } from "./api.js";
 
 const MAX_STATE_AGE_MS = 1500;
 const CHECK_INTERVAL_MS = 100;
 const MIN_RECONNECT_INTERVAL_MS = 200;
 const MAX_RESUME_AGE_MS = 600_000;
+const RESUME_POINT_KEY = "interlock-resume-point";
 
 let subscriber = null;
 let connection = null;
 let lastHeartbeat = null;
-/** The last event id with its time, so that a reconnection or a change of page loses no notice. */
-let resumePoint = null;
+/** The last event id with its time, so that a reconnection, a reload or a change of page loses no notice. */
+let resumePoint = loadResumePoint();
+
+function loadResumePoint() {
+  const stored = JSON.parse(sessionStorage.getItem(RESUME_POINT_KEY));
+  // The monotonic clock restarts with each page load.
+  return stored && { ...stored, time: { ...stored.time, monotonicMs: 0 } };
+}
 
 /** The monotonic clock stops while the machine sleeps and the wall clock can step back, so both are read. */
 function readClocks() {
@@ -27,6 +34,15 @@ function getElapsedMs(start) {
 
 function getStateAgeMs() {
   return lastHeartbeat ? getElapsedMs(lastHeartbeat.requestTime) - lastHeartbeat.elapsedMs : Infinity;
+}
+
+export function isStateCurrent() {
+  return getStateAgeMs() <= MAX_STATE_AGE_MS;
+}
+
+/** Returns the cluster's format level, or undefined before the first heartbeat. */
+export function getFormatLevel() {
+  return lastHeartbeat?.replica.formatLevel;
 }
 
 /** Returns an upper bound on the cluster's log time, or NaN before the first heartbeat. */
@@ -107,8 +123,12 @@ function dispatchBlock(lines, opened) {
     subscriber.onEvent(type, data);
     return;
   }
+  if (document.hidden && lastHeartbeat && !isStateCurrent()) {
+    // The throttled timer of a hidden tab can miss an outage.
+    subscriber.onFreshness("stale");
+  }
   lastHeartbeat = { ...data, requestTime: opened.requestTime };
-  if (getStateAgeMs() <= MAX_STATE_AGE_MS) {
+  if (isStateCurrent()) {
     subscriber.onEvent(type, data);
   }
   checkFreshness();
@@ -118,7 +138,7 @@ function checkFreshness() {
   if (!subscriber) {
     return;
   }
-  const isCurrent = getStateAgeMs() <= MAX_STATE_AGE_MS;
+  const isCurrent = isStateCurrent();
   if (isCurrent) {
     subscriber.onFreshness("current");
   } else {
@@ -128,11 +148,12 @@ function checkFreshness() {
   if (
     connection.hasEnded ? connectionAgeMs > MIN_RECONNECT_INTERVAL_MS : !isCurrent && connectionAgeMs > MAX_STATE_AGE_MS
   ) {
-    switchReplica(connection.baseUrl);
+    abandonReplica(connection.baseUrl);
     openConnection();
   }
 }
 
+addEventListener("pagehide", () => sessionStorage.setItem(RESUME_POINT_KEY, JSON.stringify(resumePoint)));
 setInterval(checkFreshness, CHECK_INTERVAL_MS);
 // Timers are throttled in a hidden tab.
 document.addEventListener("visibilitychange", checkFreshness);

@@ -46,11 +46,19 @@ function createTable(title, columns, rows, actions) {
 }
 
 /** Each order follows those that it waits for, so an interruption leaves a valid part. A retry continues after it. */
-function createStoreButton(orders) {
+function createStoreButton(orders, knownDuplicates) {
+  let knownIds = new Set(knownDuplicates.map((order) => order.id));
   const requestIdPrefix = crypto.randomUUID();
   const idByNumber = new Map();
   const progress = createElement("p");
   async function storeOrders({ requireApproval }) {
+    const duplicates = listDuplicates(orders.slice(idByNumber.size), await getResource("/v1/orders"));
+    if (duplicates.some((order) => !knownIds.has(order.id))) {
+      knownIds = new Set(duplicates.map((order) => order.id));
+      throw new Error(
+        `This plan now repeats the titles of ${formatCount(duplicates.length, "active order")}. Run or cancel them first, or confirm again to store it anyway.`,
+      );
+    }
     for (const { number, title, steps, waitsFor } of orders.slice(idByNumber.size)) {
       if (!progress.isConnected) {
         return;
@@ -75,9 +83,12 @@ function createStoreButton(orders) {
   );
 }
 
-function createDuplicateWarning(plan, storedOrders) {
-  const titles = new Set(plan.orders.map((order) => order.title));
-  const count = storedOrders.filter((order) => isActiveOrder(order) && titles.has(order.title)).length;
+function listDuplicates(plannedOrders, storedOrders) {
+  const titles = new Set(plannedOrders.map((order) => order.title));
+  return storedOrders.filter((order) => isActiveOrder(order) && titles.has(order.title));
+}
+
+function createDuplicateWarning(count) {
   return (
     count > 0 &&
     createNote(
@@ -103,6 +114,10 @@ export function createSupplyStudy(parameters) {
         getResource("/v1/open-switches"),
         getResource("/v1/orders"),
       ]);
+      const duplicates = listDuplicates(plan.orders, storedOrders);
+      const { dark = [], unknown = [] } = Object.groupBy(plan.unsupplied, ({ cause }) =>
+        cause === "UNKNOWN_READING" ? "unknown" : "dark",
+      );
       const candidates = new Set(plan.releaseCandidates);
       const releases = createReleaseTable("Releases that would reach more loads", refresh);
       releases.showList({
@@ -112,7 +127,8 @@ export function createSupplyStudy(parameters) {
       return [
         createFigures({
           "Loads restored": plan.restoredLoadCount,
-          "Loads not restored": plan.unsupplied.flatMap((group) => group.loads).length,
+          "Loads not restored": dark.flatMap((group) => group.loads).length,
+          "Loads unknown": unknown.flatMap((group) => group.loads).length,
           Orders: plan.orders.length,
           "Can start at once": plan.orders.filter((order) => order.waitsFor.length === 0).length,
           Steps: plan.orders.flatMap((order) => order.steps).length,
@@ -127,16 +143,17 @@ export function createSupplyStudy(parameters) {
             `Releasing ${formatCount(candidates.size, "device")} would reach more loads. `,
             createButton("Show releases", () => releases.element.scrollIntoView()),
           ),
-        createDuplicateWarning(plan, storedOrders),
+        createDuplicateWarning(duplicates.length),
         createTable(
           "Orders",
           ORDER_COLUMNS,
           plan.orders,
-          plan.orders.length > 0 && createActions(findOperatorObstacle(), createStoreButton(plan.orders)),
+          plan.orders.length > 0 && createActions(findOperatorObstacle(), createStoreButton(plan.orders, duplicates)),
         ),
         createPlanNotes("Side effects", plan.sideEffects),
         createPlanNotes("Left undone", plan.undone),
-        createTable("What stays dark", UNSUPPLIED_COLUMNS, plan.unsupplied),
+        createTable("What stays dark", UNSUPPLIED_COLUMNS, dark),
+        unknown.length > 0 && createTable("Loads whose supply is unknown", UNSUPPLIED_COLUMNS, unknown),
         candidates.size > 0 && releases.element,
       ];
     },

@@ -65,7 +65,8 @@ function openRemoveOwnerDialog(tag, subject) {
 export function createTagActions(tag) {
   const user = getUser();
   const path = encodePath`/v1/tags/${tag.id}`;
-  const subject = `${formatConstant(tag.kind)} on ${getTagTarget(tag)}`;
+  const winding = tag.transformer && tag.node ? `winding ${tag.node} of ` : "";
+  const subject = `${formatConstant(tag.kind)} on ${winding}${getTagTarget(tag)}`;
   if (tag.owners.includes(user.name)) {
     return createActions(
       null,

@@ -8,20 +8,30 @@ import { createButton, createElement } from "./dom.js";
 import { createLiveTable } from "./live-table.js";
 
 const SECRET_BYTE_COUNT = 32;
+const PENDING_SECRET_KEY = "interlock-pending-secret";
 const LABEL_FIELD = { name: "label", label: "Label", required: true };
 
 function formatHex(bytes) {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/** Called once for each dialog, so that a retry registers the same secret. */
 async function generateSecret() {
   const text = formatHex(crypto.getRandomValues(new Uint8Array(SECRET_BYTE_COUNT)));
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
   return { text, hash: formatHex(new Uint8Array(digest)) };
 }
 
+/** Returns the same secret for the same `purpose` until it is shown, so that a retry after a lost reply is identical. */
+async function acquireSecret(...purpose) {
+  const key = JSON.stringify(purpose);
+  const pending = JSON.parse(sessionStorage.getItem(PENDING_SECRET_KEY));
+  const secret = pending?.key === key ? pending.secret : await generateSecret();
+  sessionStorage.setItem(PENDING_SECRET_KEY, JSON.stringify({ key, secret }));
+  return secret;
+}
+
 function showSecret(title, secret, instruction) {
+  sessionStorage.removeItem(PENDING_SECRET_KEY);
   const content = [
     createElement("p", {}, `It is shown only now. ${instruction}`),
     createElement("code", { class: "secret" }, secret.text),
@@ -38,28 +48,31 @@ function showShare(ordinal, userName, secret) {
   );
 }
 
-export async function proposeToken(userName) {
-  const secret = await generateSecret();
+export function proposeToken(userName) {
+  let secret;
   proposeChange(
     `Issue a token for ${userName}`,
     [LABEL_FIELD],
-    ({ label }) => ({ type: "issueToken", user: userName, label, tokenShareHash: secret.hash }),
+    async ({ label }) => {
+      secret = await acquireSecret("proposal", userName, label);
+      return { type: "issueToken", user: userName, label, tokenShareHash: secret.hash };
+    },
     () => showShare("First", userName, secret),
   );
 }
 
 /** Returns the function that approves the token proposal `change` with the second share. */
-export async function prepareTokenApproval(change) {
-  const secret = await generateSecret();
+export function prepareTokenApproval(change) {
   return async () => {
+    const secret = await acquireSecret("approval", change.id);
     await submitRequest("POST", encodePath`/v1/changes/${change.id}/approve`, { tokenShareHash: secret.hash });
     showShare("Second", change.action.user, secret);
   };
 }
 
-async function createOwnToken() {
-  const secret = await generateSecret();
+function createOwnToken() {
   openDialog("Create another token of your own", [LABEL_FIELD], "Create", async ({ label }) => {
+    const secret = await acquireSecret("own token", label);
     await submitRequest("POST", "/v1/tokens", { label, tokenHash: secret.hash });
     showSecret("Your new token", secret, "Store it safely.");
   });

@@ -258,16 +258,43 @@ public sealed interface Request {
         record HandOverOrder(@Nullable String requestId, String orderId, String operator, boolean partialAuthority)
                 implements OrderRequest {}
 
-        /** Continues a stopped order. A completed step whose device has left its position is not repeated. */
+        /**
+         * Continues a stopped order. A completed step whose device has left its position is not repeated.
+         *
+         * @param expectedInterruptions unless empty, the request is rejected if the order has any other unresolved one
+         */
         @SinceLevel(3)
-        record ResumeOrder(@Nullable String requestId, String orderId, String justification) implements OrderRequest {}
+        record ResumeOrder(
+                @Nullable String requestId,
+                String orderId,
+                String justification,
+                @SinceLevel(value = 4, omittable = true) List<InterruptionKey> expectedInterruptions)
+                implements OrderRequest {
+            public ResumeOrder(@Nullable String requestId, String orderId, String justification) {
+                this(requestId, orderId, justification, List.of());
+            }
+        }
 
-        /** Cancels an order, and all that wait for it. A user who could approve it rejects it this way, with a {@code reason}. */
+        /** Identifies the {@link OrderStep.Interruption} of the step with the number {@code step}, counted from 1. */
+        @SinceLevel(4)
+        record InterruptionKey(int step, long wallTimeMs) {}
+
+        /**
+         * Cancels an order, and all that wait for it. A user who could approve it rejects it this way, with a {@code reason}.
+         *
+         * @param expectedState unless null, the request is rejected if the order is in another state
+         */
         @SinceLevel(2)
         record CancelOrder(
                 @Nullable String requestId,
                 String orderId,
-                @SinceLevel(3) @Nullable String reason) implements OrderRequest {}
+                @SinceLevel(3) @Nullable String reason,
+                @SinceLevel(value = 4, omittable = true) SwitchingOrder.@Nullable State expectedState)
+                implements OrderRequest {
+            public CancelOrder(@Nullable String requestId, String orderId, @Nullable String reason) {
+                this(requestId, orderId, reason, null);
+            }
+        }
     }
 
     /** Commits an entry without effect, which measures the lower bound of latency. Yields an {@link Acknowledgement}. */

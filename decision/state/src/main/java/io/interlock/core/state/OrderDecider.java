@@ -2,6 +2,7 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
@@ -10,6 +11,7 @@ import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.order.OrderRules;
@@ -18,6 +20,7 @@ import io.interlock.core.state.order.OrderUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Decides the requests of one user about switching orders. */
 public final class OrderDecider {
@@ -98,6 +101,9 @@ public final class OrderDecider {
                             step.synchronize() ? ", synchronized" : ""));
         }
         requireReleasedCircuits(order, index);
+        if (step.action() == Action.OPEN) {
+            requireUndispatchedStep(order, step);
+        }
         return command;
     }
 
@@ -108,6 +114,18 @@ public final class OrderDecider {
         if (obstacle != null) {
             throw RejectedException.createConflict(
                     "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));
+        }
+    }
+
+    /** A second opening would preempt the first, and make its permit fail. One that is in doubt may be repeated. */
+    private void requireUndispatchedStep(SwitchingOrder order, OrderStep step) {
+        for (Permit permit : OrderRules.listOutstandingPermits(context.state(), order)) {
+            if (permit.state() == PermitState.DISPATCHED
+                    && permit.device().equals(step.device())
+                    && permit.action() == step.action()) {
+                throw RejectedException.createConflict("The next step of order %s is already dispatched with permit %s"
+                        .formatted(order.id(), permit.id()));
+            }
         }
     }
 
@@ -212,11 +230,31 @@ public final class OrderDecider {
         if (order.stopReason() == null) {
             throw RejectedException.createConflict("Order " + order.id() + " has not stopped");
         }
+        if (!request.expectedInterruptions().isEmpty()) {
+            requireExpectedInterruptions(order, Set.copyOf(request.expectedInterruptions()));
+        }
         return order.withStopReason(null).withSteps(order.steps(), order.completedStepCount());
+    }
+
+    private static void requireExpectedInterruptions(
+            SwitchingOrder order, Set<OrderRequest.InterruptionKey> expectedKeys) {
+        for (int number = 1; number <= order.stepCount(); number++) {
+            OrderStep.Interruption interruption = order.steps().get(number - 1).interruption();
+            if (interruption != null
+                    && interruption.resolvedBy() == null
+                    && !expectedKeys.contains(new OrderRequest.InterruptionKey(number, interruption.wallTimeMs()))) {
+                throw RejectedException.createConflict(
+                        "Order %s stays stopped for a cause that the request does not confirm. Step %d: %s"
+                                .formatted(order.id(), number, interruption.message()));
+            }
+        }
     }
 
     private SwitchingOrder cancelOrder(OrderRequest.CancelOrder request) {
         SwitchingOrder order = requireActiveOrder(request.orderId());
+        if (request.expectedState() != null) {
+            requireOrder(order.id(), request.expectedState());
+        }
         if (request.reason() != null) {
             DecisionContext.validateText("reason", request.reason(), MAX_NOTE_LENGTH);
         }

@@ -146,6 +146,38 @@ final class Browser implements AutoCloseable {
         executeScript("window.stop()");
     }
 
+    /** Delays each request whose URL ends with {@code suffix} until {@link #restoreRequests}. */
+    void holdRequests(String suffix) {
+        executeScript("""
+                const send = window.originalFetch = fetch;
+                const released = new Promise(resolve => window.releaseRequests = resolve);
+                window.fetch = async (url, options) => {
+                    if (url.endsWith(arguments[0])) {
+                        window.heldRequest = {url, signal: options.signal};
+                        await released;
+                    }
+                    return send(url, options);
+                };
+                """, suffix);
+    }
+
+    /** Returns the URL of the request that {@link #holdRequests} delays. */
+    String waitForHeldRequest() {
+        return waitUntil(() -> (String) executeScript("return window.heldRequest?.url ?? ''"), url -> !url.isEmpty());
+    }
+
+    /** Discards the reply to each request whose URL ends with {@code suffix}, until {@link #restoreRequests} or a reload. */
+    void dropReplies(String suffix) {
+        executeScript("""
+                const send = window.originalFetch = fetch;
+                window.fetch = (url, options) => send(url, options).then(reply => url.endsWith(arguments[0]) ? Promise.reject() : reply);
+                """, suffix);
+    }
+
+    void restoreRequests() {
+        executeScript("window.fetch = originalFetch; window.releaseRequests?.()");
+    }
+
     void setDownloadDirectory(Path directory) {
         driver.executeCdpCommand(
                 "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", directory.toString()));

@@ -141,10 +141,7 @@ abstract class CommandCases extends AbstractConsoleCases {
     void addsOneTagWhenARequestIsRepeatedAfterALostReply() {
         Session session = cluster.openSession("operator1");
         browser.searchElement("S2.T1");
-        browser.executeScript("""
-                const send = fetch;
-                window.fetch = (url, options) => send(url, options).then(reply => url.endsWith('/v1/tags') ? Promise.reject() : reply);
-                """);
+        browser.dropReplies("/v1/tags");
         addHold("Oil sample");
         Tag tag = waitUntil(() -> session.listTags().join(), tags -> !tags.isEmpty())
                 .getFirst();
@@ -157,21 +154,26 @@ abstract class CommandCases extends AbstractConsoleCases {
     }
 
     @Test
-    void sendsANewOpeningAfterOneWhoseReplyWasLost() {
+    void asksBeforeANewOpeningAfterOneWhoseReplyWasLost() {
         String breaker = "S12.132.D2B.Q0";
         Session other = cluster.openSession("operator2");
         browser.searchElement(breaker);
-        browser.executeScript("""
-                const send = fetch;
-                window.fetch = (url, options) => send(url, options).then(reply => url.endsWith('/v1/commands') ? Promise.reject() : reply);
-                """);
+        browser.dropReplies("/v1/commands");
         browser.clickButton("Open now");
         browser.waitForElement("aside .reading [data-value=OPEN]");
         browser.reloadPage();
-        moveDevice(other, breaker, Action.CLOSE);
+        String closePermitId = moveDevice(other, breaker, Action.CLOSE);
         browser.waitForElement("aside .reading [data-value=CLOSED]");
 
         browser.clickButton("Open");
+        browser.clickButton("Open now");
+        browser.waitForText("aside [role=alert]", "no new command was sent");
+        assertThat(other.searchDecisions(Map.of("device", breaker, "limit", "1"))
+                        .join()
+                        .decisions())
+                .extracting(Decision::permitId)
+                .containsExactly(closePermitId);
+
         browser.clickButton("Open now");
         browser.waitForElement("aside .reading [data-value=OPEN]");
         moveDevice(other, breaker, Action.CLOSE);

@@ -68,6 +68,12 @@ class ConsoleTest {
     class Orders extends OrderCases {}
 
     @Nested
+    class OutdatedOrders extends OutdatedOrderCases {}
+
+    @Nested
+    class RequestOutcomes extends RequestOutcomeCases {}
+
+    @Nested
     class StalePanels extends StalePanelCases {}
 
     @Nested

@@ -59,7 +59,7 @@ abstract class ReplayCases extends AbstractConsoleCases {
         browser.clickElement("tr:has([data-value=REFUSED]) a");
         browser.waitForText(".replay-banner", "NOT LIVE");
         browser.waitForElement(SYMBOL + ".tripped.tagged.selected[data-reading=OPEN]");
-        browser.waitForText("aside .preview", "Would have been refused");
+        browser.waitForText("aside .preview", "The command of operator2 was refused");
         browser.waitForText("aside .tags", "crew at the tower");
         browser.waitForText("aside .alarms", "trip");
         browser.saveScreenshot("replay-station");
@@ -69,6 +69,7 @@ abstract class ReplayCases extends AbstractConsoleCases {
 
         browser.clickButton("Next event");
         browser.waitForText("aside .record", "refused");
+        browser.waitForText("aside .preview", "Would have been refused");
         browser.clickButton("Next event");
         browser.waitForText("aside .preview", "Would have been permitted");
         browser.waitForElement("[data-status=ready] " + SYMBOL + ":not(.tagged)");

@@ -83,6 +83,8 @@ enum EventType {
                         .contains(permit.state());
             case SwitchingOrder order ->
                 order.state() == SwitchingOrder.State.AWAITING_APPROVAL
+                        || (order.state() == SwitchingOrder.State.IN_PROGRESS && order.stopReason() != null)
+                        || request instanceof Request.OrderRequest.ResumeOrder
                         || request instanceof Request.OrderRequest.ApproveOrder
                         || request instanceof Request.OrderRequest.HandOverOrder
                         || (request instanceof Request.OrderRequest.CancelOrder cancellation
