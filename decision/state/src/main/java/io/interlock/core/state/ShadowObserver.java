@@ -44,10 +44,11 @@ public final class ShadowObserver {
     /** {@code sequence} orders the movements, and is equal on all replicas. */
     public record Result(long sequence, Observation observation) {}
 
-    /** Unless travel is reported, a reading that only suggests a departure is trusted until {@code expiryMs}. */
-    private record Departure(Action action, List<Reason> reasons, long networkVersion, long expiryMs) {
-        Departure withoutExpiry() {
-            return new Departure(action, reasons, networkVersion, Long.MAX_VALUE);
+    /** {@code isCertain} is false until travel is reported, because other unknown readings only suggest a departure. */
+    private record Departure(
+            Action action, List<Reason> reasons, long networkVersion, long logTimeMs, boolean isCertain) {
+        Departure markCertain() {
+            return new Departure(action, reasons, networkVersion, logTimeMs, true);
         }
     }
 
@@ -141,14 +142,16 @@ public final class ShadowObserver {
                 return;
             }
             Departure earlier = departureByDevice.get(device);
-            boolean needsCheck =
-                    earlier == null ? !previous.mayBeTravelling() : earlier.expiryMs() < state.getLogTimeMs();
-            if (needsCheck && (isKnown || mayBeTravelling)) {
+            boolean needsCheck = earlier == null ? !previous.mayBeTravelling() : isOutdated(earlier, point, value);
+            if (needsCheck) {
                 departureByDevice.compute(
-                        device, (key, outdated) -> remainingCheckCount-- > 0 ? checkDeparture(point, origin) : null);
+                        device,
+                        (key, outdated) -> (isKnown || mayBeTravelling) && remainingCheckCount-- > 0
+                                ? checkDeparture(point, origin)
+                                : null);
             }
             if (value == PointValue.INTERMEDIATE) {
-                departureByDevice.computeIfPresent(device, (key, departure) -> departure.withoutExpiry());
+                departureByDevice.computeIfPresent(device, (key, departure) -> departure.markCertain());
             }
             if (isKnown) {
                 Departure departure = departureByDevice.remove(device);
@@ -157,6 +160,19 @@ public final class ShadowObserver {
                 }
                 movementCount++;
             }
+        }
+
+        /** Returns whether {@code value} shows that {@code device} had not started to move at {@code departure}. */
+        private boolean isOutdated(Departure departure, int device, @Nullable PointValue value) {
+            if (departure.isCertain()) {
+                return false;
+            }
+            long maxAgeMs = value == PointValue.INTERMEDIATE
+                    ? StationLink.MAX_AGE_MS
+                    : OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), false);
+            return value == null
+                    || value == PointValue.BAD_QUALITY
+                    || state.getLogTimeMs() - departure.logTimeMs() > maxAgeMs;
         }
 
         private Departure checkDeparture(int device, Reading origin) {
@@ -182,11 +198,7 @@ public final class ShadowObserver {
                             .filter(reason -> reason.code() != ReasonCode.ADDRESS_UNVERIFIED)
                             .toList();
             topology.setReading(device, reading);
-            return new Departure(
-                    action,
-                    reasons,
-                    state.getVersion(),
-                    state.getLogTimeMs() + OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), false));
+            return new Departure(action, reasons, state.getVersion(), state.getLogTimeMs(), false);
         }
     }
 }

@@ -286,16 +286,16 @@ class CommissioningTest {
     @ParameterizedTest
     @CsvSource({
         "BAD_QUALITY, 0, INTERMEDIATE OPEN",
-        "BAD_QUALITY, 0, OPEN",
-        "FAULTY, 31000, INTERMEDIATE OPEN",
+        "UNCONFIRMED BAD_QUALITY, 0, OPEN",
+        "FAULTY, 3000, INTERMEDIATE OPEN",
         "UNCONFIRMED, 31000, OPEN"
     })
-    void observesAMovementAfterAnUnknownReadingAtItsFirstReport(PointValue unknownValue, long delayMs, String values) {
+    void observesAMovementAfterAnUnknownReadingAtItsFirstReport(String unknownValues, long delayMs, String values) {
         declareSetup("g1", true, true);
         ShadowObserver observer = new ShadowObserver(interlock.getState().copy());
         long startVersion = interlock.getState().getVersion();
         interlock.changePoint("Q0", PointValue.OPEN);
-        interlock.changePoint("Q9", unknownValue);
+        Stream.of(unknownValues.split(" ")).forEach(value -> interlock.changePoint("Q9", PointValue.valueOf(value)));
         interlock.advanceTime(delayMs);
         interlock.changePoint("Q0", PointValue.CLOSED);
         long expectedVersion = interlock.getState().getVersion();
