@@ -18,6 +18,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.format.FormatConverter;
@@ -49,6 +50,35 @@ class OpeningTest {
         assertAccepted(requestOpening("b.ab"));
         assertRefused(requestOpening("coupler"), ReasonCode.PERMIT_CONFLICT);
         assertRefused(requestOpening("B1"), ReasonCode.PERMIT_CONFLICT);
+    }
+
+    @Test
+    void commandThatEndedInItsOriginalPositionBlocksNoOpening() {
+        Decision close = interlock.requestAndDispatch("Q2", CLOSE);
+        interlock.reportAcknowledgement(close, /* isPending= */ true, /* explainsMovement= */ true);
+        assertRefused(requestOpening("coupler"), ReasonCode.PERMIT_CONFLICT);
+
+        interlock.reportAcknowledgement(close, /* isPending= */ false, /* explainsMovement= */ true);
+        interlock.reloadFollower();
+        assertAccepted(requestOpening("coupler"));
+        assertThat(interlock.getPermitState(close)).isEqualTo(PermitState.DISPATCHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gatewayWithoutPendingFlag", "restart", "travel"})
+    void commandThatMayStillActBlocksAnOpening(String evidence) {
+        Decision close = interlock.requestAndDispatch("Q2", CLOSE);
+        interlock.reportStatus(close.station(), close.permitId(), CommandStatus.ACKNOWLEDGED);
+        if (!evidence.equals("gatewayWithoutPendingFlag")) {
+            if (evidence.equals("restart")) {
+                interlock.restartStation(close.station());
+            } else {
+                interlock.changePoint("Q2", PointValue.INTERMEDIATE);
+            }
+            interlock.reportAcknowledgement(close, /* isPending= */ false, /* explainsMovement= */ false);
+        }
+
+        assertThat(requestOpening("coupler").reasons()).map(Reason::code).contains(ReasonCode.PERMIT_CONFLICT);
     }
 
     @ParameterizedTest

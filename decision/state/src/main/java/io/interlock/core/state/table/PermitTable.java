@@ -190,7 +190,12 @@ public final class PermitTable {
         }
         if (transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL) {
             tracked = tracked.withProgress(computeProgress(tracked, epoch, report, stations));
-            replaceProgress(tracked);
+            if (hasEndedInOriginalPosition(tracked, epoch, report, stations)) {
+                tracked = tracked.markOverdue();
+                storePermit(tracked);
+            } else {
+                replaceProgress(tracked);
+            }
             if (!tracked.getPermit().state().isInField()) {
                 return;
             }
@@ -220,15 +225,27 @@ public final class PermitTable {
             TrackedPermit tracked, long epoch, CommandReport report, StationTable stations) {
         CommandProgress progress = tracked.getProgress();
         if (tracked.hasEpoch(epoch)) {
-            Reading reading =
-                    stations.getReported(getCommand(tracked.getPermit()).device());
-            return progress.applyReport(
-                    report, tracked.acknowledged(), !reading.isUnknown() && reading != tracked.getTargetReading());
+            return progress.applyReport(report, tracked.acknowledged(), isInOriginalPosition(tracked, stations));
         }
         // A restarted station has no such command. Only its drive may still run, which a release rules out.
         return progress.targetTimeMs() == null && !Boolean.TRUE.equals(report.isPending())
                 ? progress.markEnded()
                 : progress;
+    }
+
+    /** Such a command can no longer act, so its operating window ends, although its permit stays outstanding. */
+    private boolean hasEndedInOriginalPosition(
+            TrackedPermit tracked, long epoch, CommandReport report, StationTable stations) {
+        return tracked.hasEpoch(epoch)
+                && report.status() == CommandStatus.ACKNOWLEDGED
+                && Boolean.FALSE.equals(report.isPending())
+                && tracked.getProgress().attribution() == CommandProgress.Attribution.EXHAUSTED
+                && isInOriginalPosition(tracked, stations);
+    }
+
+    private boolean isInOriginalPosition(TrackedPermit tracked, StationTable stations) {
+        Reading reading = stations.getReported(getCommand(tracked.getPermit()).device());
+        return !reading.isUnknown() && reading != tracked.getTargetReading();
     }
 
     /** Records that the pending commands at {@code station} for which {@code hasEnded} holds can no longer act. */
