@@ -1,15 +1,19 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.table.CommandProgress;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.StationStream.Coverage;
 import io.interlock.core.state.table.StationTable;
+import io.interlock.core.state.table.TrackedPermit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,6 +48,7 @@ final class TelemetryFilter {
     private final List<StationReport> sharedReportsWithChanges = new ArrayList<>();
     private final BitSet acceptedStations = new BitSet();
     private final List<String> stationsWithGap = new ArrayList<>();
+    private final List<CommandReport> standbyCommands = new ArrayList<>();
     private Set<String> followedStations = Set.of();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
@@ -72,6 +77,7 @@ final class TelemetryFilter {
         for (StationReport report : batch.standbyReports()) {
             if (stationIds.findIndex(report.station()) != IdIndex.ABSENT && trimmer.isWellFormed(report)) {
                 progress.getMerger(report.station()).addStandbyReport(gateway, report, logTimeMs);
+                report.commands().forEach(command -> addStandbyCommand(report, command));
             }
         }
         // In a loop of their own, the cache misses of the lookups overlap.
@@ -105,6 +111,31 @@ final class TelemetryFilter {
         }
         emitSkippedChanges();
         return new TelemetryResult(List.copyOf(snapshotRequests), trimmer.getProblems());
+    }
+
+    /**
+     * Adds the first result of a command that was sent on the connection of {@code report}. It has no order relative to the
+     * followed readings, so an acknowledged command explains no movement, and stays pending for its operating window.
+     */
+    private void addStandbyCommand(StationReport report, CommandReport command) {
+        TrackedPermit tracked = state.getTables().permits().findPermit(command.permitId());
+        if (state.getFormatLevel() < CommandProgress.FORMAT_LEVEL
+                || tracked == null
+                || !tracked.getPermit().state().isInField()
+                || !tracked.getPermit().station().equals(report.station())
+                || tracked.getDelivery().command().stationEpoch() != report.epoch()) {
+            return;
+        }
+        boolean isNewAcknowledgement = command.status() == CommandStatus.ACKNOWLEDGED && !tracked.acknowledged();
+        if (isNewAcknowledgement || command.status() == CommandStatus.NOT_EXECUTED) {
+            standbyCommands.add(new CommandReport(
+                    command.sequence(),
+                    command.permitId(),
+                    command.status(),
+                    command.detail(),
+                    /* isPending= */ isNewAcknowledgement,
+                    /* explainsMovement= */ false));
+        }
     }
 
     private void emitLinkChanges(TelemetryBatch batch) {
@@ -288,14 +319,16 @@ final class TelemetryFilter {
     }
 
     private void emitEntry(List<String> linksUp, List<String> linksDown) {
-        if (!acceptedReports.isEmpty() || !linksUp.isEmpty() || !linksDown.isEmpty()) {
+        if (!acceptedReports.isEmpty() || !linksUp.isEmpty() || !linksDown.isEmpty() || !standbyCommands.isEmpty()) {
             sink.accept(new EntryContent.Telemetry(
                     gateway,
                     List.copyOf(acceptedReports),
                     linksUp,
                     linksDown,
                     listActivatedStations(),
-                    List.copyOf(stationsWithGap)));
+                    List.copyOf(stationsWithGap),
+                    List.copyOf(standbyCommands)));
+            standbyCommands.clear();
             stationsWithGap.clear();
             acceptedReports.clear();
             acceptedStations.clear();

@@ -20,6 +20,9 @@ final class ActiveGatewaySelector {
     /** The time that a gateway gets to start before another one is tried. */
     private static final long START_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
 
+    /** The time after the start of its successor for which a replaced connection may finish a command. */
+    private static final long COMMAND_GRACE_PERIOD_NS = SECONDS.toNanos(1);
+
     /** A restarting outstation closes the standby connection too within this time. */
     private static final long SURVIVAL_PERIOD_NS = MILLISECONDS.toNanos(500);
 
@@ -61,6 +64,8 @@ final class ActiveGatewaySelector {
 
         /** Returns whether {@code standby} has only just reached the leader, so that the active gateway may be about to. */
         boolean isAwaitingGateway(String station, String standby);
+
+        boolean hasDispatchedPermit(String station);
 
         boolean hasForeignMaster(String station);
 
@@ -124,10 +129,10 @@ final class ActiveGatewaySelector {
         updateSelection(false, nowNs);
     }
 
-    /** Activates a standby despite any backoff, and returns since when a gateway is starting, if one is. */
+    /** Activates a standby, despite any backoff if {@code isOpening}, and returns since when a gateway is starting, if one is. */
     @Nullable
-    Long startForOpening(long nowNs) {
-        updateSelection(true, nowNs);
+    Long startForCommand(boolean isOpening, long nowNs) {
+        updateSelection(isOpening, nowNs);
         return pendingStart == null ? null : pendingStart.timeNs();
     }
 
@@ -140,7 +145,7 @@ final class ActiveGatewaySelector {
         }
         Member active = findActiveMember();
         if (active != null && !hasFailed(active)) {
-            deactivateOthers(active);
+            deactivateOthers(active, nowNs);
             backoffEndNs = null;
             isAcceptedByStation = true;
             if (nowNs - active.startNs > EVICTION_WINDOW_NS && hasForeignMaster()) {
@@ -187,14 +192,21 @@ final class ActiveGatewaySelector {
         return stations.stream().anyMatch(environment::hasForeignMaster);
     }
 
-    private void deactivateOthers(Member active) {
+    private void deactivateOthers(Member active, long nowNs) {
         for (Member member : membersByGateway.values()) {
-            if (!member.equals(active) && !member.isDeactivationSent) {
+            if (!member.equals(active) && !member.isDeactivationSent && !mayCarryCommand(member, active, nowNs)) {
                 member.isDeactivationSent = true;
                 member.isClosing = member.phase == Phase.STARTING || member.phase.isStarted();
                 environment.sendActivation(member.gateway, stations.getFirst(), false);
             }
         }
+    }
+
+    /** A command is bound to one connection, which may work again as soon as that of its successor does. */
+    private boolean mayCarryCommand(Member member, Member successor, long nowNs) {
+        return member.phase.isStarted()
+                && nowNs - successor.startNs < COMMAND_GRACE_PERIOD_NS
+                && stations.stream().anyMatch(environment::hasDispatchedPermit);
     }
 
     private void countEviction(long nowNs) {

@@ -4,11 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.AlarmCode;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.Request;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.api.telemetry.TelemetryBatch;
-import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
@@ -29,22 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private static final long REPORT_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
 
-    /** Runs from the activation, so that a silent station delays few openings. It leaves time to answer within 250 ms. */
-    private static final long MAX_OPENING_DELAY_NS = MILLISECONDS.toNanos(150);
-
-    private static final long OPENING_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
     private final EventLoop loop;
     private final Sequencer sequencer;
     private final Map<String, GatewaySession> sessionByGateway;
     private final StreamSelector streams;
-
     private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
     private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
     private final Map<Recipient, List<String>> unsentStations = new LinkedHashMap<>();
 
-    /** When an opening ended the wait for each station's active gateway of the previous term. */
+    /** When a command ended the wait for each station's active gateway of the previous term. */
     private final Map<String, Long> abandonTimesNsByStation = new HashMap<>();
 
     private long startNs;
@@ -60,7 +51,6 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         this.sequencer = sequencer;
         this.sessionByGateway = sessionByGateway;
         this.streams = streams;
-        sequencer.setUrgentRequestGate(this::admitOpening);
     }
 
     /** Call it when the leader is announced to the gateways. */
@@ -142,6 +132,13 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     @Override
+    public boolean hasDispatchedPermit(String station) {
+        return sequencer.getSpeculativeState().getOutstandingPermits().stream()
+                .anyMatch(permit -> permit.state() == PermitState.DISPATCHED
+                        && permit.station().equals(station));
+    }
+
+    @Override
     public boolean hasForeignMaster(String station) {
         return sequencer.getSpeculativeState().findAlarm(AlarmCode.FOREIGN_MASTER, station) != null;
     }
@@ -171,79 +168,23 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 .add(station);
     }
 
-    /** Delays an opening while a standby starts, or while a fresh station changes its stream. Others are admitted at once. */
-    private void admitOpening(Request request, Runnable admission) {
-        String station = findStation(request);
-        if (station != null) {
-            abandonUnreachableGateway(station);
-        }
-        Long changeStartNs = station == null || isDeliverable(station) ? null : startStreamChange(station);
-        if (station != null && changeStartNs != null) {
-            admitWhenDeliverable(station, admission, changeStartNs + MAX_OPENING_DELAY_NS);
-        } else {
-            admission.run();
-        }
+    /** Stops waiting for {@code gateway}, which was active for {@code station} in the previous term. */
+    void abandonGateway(String gateway, String station) {
+        abandonTimesNsByStation.put(station, loop.getMonotonicTimeNs());
+        streams.abandonAppliedStream(gateway, station);
     }
 
-    /**
-     * Logs the loss of the active gateway's link to {@code station} if that gateway has no session. A new leader
-     * otherwise keeps the link for a while, and would bind a command to a connection that it cannot reach.
-     */
-    private void abandonUnreachableGateway(String station) {
-        StationLink link = findLink(station);
-        String gateway = link == null ? null : link.activeGateway();
-        if (gateway != null && !sessionByGateway.containsKey(gateway)) {
-            abandonTimesNsByStation.put(station, loop.getMonotonicTimeNs());
-            streams.abandonAppliedStream(gateway, station);
-            sequencer.submitTelemetry(
-                    new TelemetryBatch(gateway, List.of(), List.of(), List.of(station), false), () -> {});
-        }
-    }
-
-    /** Returns since when a new stream of {@code station} is expected, or null if none is. */
-    private @Nullable Long startStreamChange(String station) {
+    /** Returns since when a new stream of {@code station} is expected, or null if none is. An opening ends any backoff. */
+    @Nullable
+    Long startStreamChange(String station, boolean isOpening) {
         long nowNs = loop.getMonotonicTimeNs();
         ActiveGatewaySelector selector = selectorsByStation.get(station);
-        Long activationNs = selector == null ? null : selector.startForOpening(nowNs);
+        Long activationNs = selector == null ? null : selector.startForCommand(isOpening, nowNs);
         flushActivations();
         if (isStationFresh(station)) {
             return nowNs;
         }
         return activationNs == null ? abandonTimesNsByStation.get(station) : activationNs;
-    }
-
-    /** Readings stay fresh for a while after the stream that could carry a command has ended. */
-    private boolean isDeliverable(String station) {
-        StationLink link = findLink(station);
-        return link != null
-                && link.status() == StationLink.Status.FRESH
-                && (link.activeGateway() != null
-                        || !sequencer
-                                .getSpeculativeState()
-                                .getCommissioning(station)
-                                .isIec104());
-    }
-
-    private void admitWhenDeliverable(String station, Runnable admission, long deadlineNs) {
-        if (isDeliverable(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
-            admission.run();
-        } else {
-            loop.schedule(OPENING_CHECK_INTERVAL_NS, () -> admitWhenDeliverable(station, admission, deadlineNs));
-        }
-    }
-
-    /** Returns null unless {@code request} is a command on a device of the model, or the dispatch of an outstanding opening. */
-    private @Nullable String findStation(Request request) {
-        InterlockState state = sequencer.getSpeculativeState();
-        if (request instanceof Request.Command command) {
-            int device = state.getModel().getPoints().findIndex(command.device());
-            return device == IdIndex.ABSENT
-                    ? null
-                    : state.getModel().getStations().getId(state.getModel().getPointStation(device));
-        }
-        Permit permit =
-                request instanceof Request.Dispatch dispatch ? state.findOutstandingPermit(dispatch.permitId()) : null;
-        return permit == null || permit.action() != Action.OPEN ? null : permit.station();
     }
 
     private ActiveGatewaySelector getOrCreateSelector(List<String> stations) {
@@ -266,7 +207,8 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         unsentStations.clear();
     }
 
-    private @Nullable StationLink findLink(String station) {
+    @Nullable
+    StationLink findLink(String station) {
         InterlockState state = sequencer.getSpeculativeState();
         int index = state.getModel().getStations().findIndex(station);
         return index == IdIndex.ABSENT ? null : state.getStationLink(index);

@@ -62,9 +62,10 @@ public final class GatewayEndpoint {
 
     private @Nullable Leadership leadership;
 
-    /** Exists before {@link #leadership}, because a new leader decides openings before its first commit. */
+    /** Exists before {@link #leadership}, because a new leader decides commands before its first commit. */
     private @Nullable ActiveGateways activeGateways;
 
+    private @Nullable CommandGate commandGate;
     private @Nullable CatalogProvider cachedCatalog;
     private long nextProblemLogNs;
     private long heartbeatsWithoutContact = ISOLATED_HEARTBEATS;
@@ -112,11 +113,14 @@ public final class GatewayEndpoint {
                 station -> sequencer.getSpeculativeState().listLinkedGateways(station),
                 this::requestSnapshot);
         activeGateways = new ActiveGateways(context.getLoop(), sequencer, sessionByGateway, streams);
+        commandGate = new CommandGate(context.getLoop(), sequencer, sessionByGateway, activeGateways);
+        sequencer.setRequestGate(commandGate::admitRequest);
     }
 
     /** Announces the leader. An entry of its term must be committed. */
     public void startLeading(Sequencer sequencer) {
         requireNonNull(activeGateways).startReportTimeout();
+        requireNonNull(commandGate).recordAnnouncement();
         leadership = new Leadership(
                 sequencer,
                 getCurrentCatalog(),
@@ -139,6 +143,10 @@ public final class GatewayEndpoint {
     public void stopLeading() {
         leadership = null;
         activeGateways = null;
+        if (commandGate != null) {
+            commandGate.close();
+            commandGate = null;
+        }
         unresolvedCommands.clear();
         sessionByGateway.values().forEach(GatewaySession::discardUncommittedBatches);
     }
@@ -203,6 +211,9 @@ public final class GatewayEndpoint {
 
     void handleMessage(GatewaySession session, GatewayToReplica message, int frameBytes) {
         heartbeatsWithoutContact = 0;
+        if (leadership != null) {
+            requireNonNull(commandGate).recordContact(session.getGatewayId());
+        }
         if (message instanceof GatewayToReplica.KeepAlive keepAlive) {
             session.recordRoundTrip(keepAlive.roundTripMs());
             session.sendMessage(new ReplicaToGateway.KeepAliveReply());

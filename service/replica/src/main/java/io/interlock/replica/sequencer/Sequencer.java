@@ -64,7 +64,7 @@ public final class Sequencer {
     private final OffloadPolicy offloadPolicy;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
-    private BiConsumer<Request, Runnable> urgentRequestGate = (request, admission) -> admission.run();
+    private BiConsumer<Request, Runnable> requestGate = (request, admission) -> admission.run();
     private long telemetryNsSincePass;
     private boolean isPassScheduled;
 
@@ -110,11 +110,7 @@ public final class Sequencer {
         RequestPriority priority =
                 RequestPriority.of(submission.request(), speculative.getState().getModel());
         Runnable admission = () -> queueRequest(submission, tokenHash, priority, deadlineLogTimeMs, callback);
-        if (priority.isUrgent()) {
-            urgentRequestGate.accept(submission.request(), admission);
-        } else {
-            admission.run();
-        }
+        requestGate.accept(submission.request(), admission);
     }
 
     /** Returns whether {@code tokenHash} is null, or belongs to an enabled user in the speculative state. */
@@ -122,9 +118,9 @@ public final class Sequencer {
         return tokenHash == null || speculative.getState().getUserDirectory().findUserByTokenHash(tokenHash) != null;
     }
 
-    /** Lets {@code gate} delay an urgent request briefly. It must run the given task once, on the state thread. */
-    public void setUrgentRequestGate(BiConsumer<Request, Runnable> gate) {
-        urgentRequestGate = gate;
+    /** Lets {@code gate} delay a request briefly. It must run the given task once, on the state thread. */
+    public void setRequestGate(BiConsumer<Request, Runnable> gate) {
+        requestGate = gate;
     }
 
     private void queueRequest(

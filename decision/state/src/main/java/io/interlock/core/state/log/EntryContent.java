@@ -91,6 +91,7 @@ public sealed interface EntryContent {
      *
      * @param activatedStations the IEC 104 stations whose active gateway it becomes
      * @param stationsWithGap the stations of which both gateways may have missed changes, so that their releases end
+     * @param standbyCommands the results of commands whose IEC 104 connection the leader no longer follows
      */
     record Telemetry(
             String gateway,
@@ -98,7 +99,8 @@ public sealed interface EntryContent {
             List<String> linksUp,
             List<String> linksDown,
             @SinceLevel(value = 2, omittable = true) List<String> activatedStations,
-            @SinceLevel(value = 4, omittable = true) List<String> stationsWithGap)
+            @SinceLevel(value = 4, omittable = true) List<String> stationsWithGap,
+            @SinceLevel(value = 4, omittable = true) List<StationReport.CommandReport> standbyCommands)
             implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */

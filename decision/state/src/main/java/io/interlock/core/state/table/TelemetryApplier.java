@@ -43,8 +43,16 @@ final class TelemetryApplier {
             stations.setStream(
                     station, stations.getStream(station).withActiveGateway(telemetry.gateway()), transaction);
         }
+        telemetry.standbyCommands().forEach(this::applyStandbyCommand);
         telemetry.reports().forEach(this::applyReport);
         telemetry.linksDown().forEach(station -> applyLink(station, telemetry.gateway(), false));
+    }
+
+    private void applyStandbyCommand(CommandReport command) {
+        TrackedPermit tracked = permits.findPermit(command.permitId());
+        if (tracked != null) {
+            permits.applyCommandReport(tracked.getDelivery().command().stationEpoch(), command, stations, transaction);
+        }
     }
 
     private void applyLink(String stationId, String gateway, boolean isUp) {

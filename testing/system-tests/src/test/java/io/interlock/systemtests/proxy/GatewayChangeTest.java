@@ -1,0 +1,98 @@
+package io.interlock.systemtests.proxy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.model.Action;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command that is dispatched around a change of the active gateway is executed, and its result is logged. */
+class GatewayChangeTest extends AbstractOutstationTest {
+    /** A host that loses power closes no connection, so the new leader still has a session of its gateway. */
+    @ParameterizedTest
+    @CsvSource({
+        "true,CLOSE,false",
+        "false,CLOSE,false",
+        "true,CLOSE,true",
+        "false,CLOSE,true",
+        "true,OPEN,true",
+        "false,OPEN,true"
+    })
+    void bindsNoCommandToAGatewayThatFailedWithTheLeader(boolean isSingleActive, Action action, boolean isPowerLoss)
+            throws IOException {
+        outstation.evictsConnections = isSingleActive;
+        startGateways("'singleActiveConnection': " + isSingleActive);
+        outstation.active = outstation.findSession(getLink().activeGateway());
+        outstation.setPosition(1, action == Action.OPEN ? "02" : "01");
+        runForMs(3_000);
+        long term = getState().getTerm();
+        if (isPowerLoss) {
+            gateways.get(getLink().activeGateway()).powerOff();
+        } else {
+            gateways.get(getLink().activeGateway()).kill();
+        }
+        group.getLeader().cutPower();
+        group.waitUntil("a new term", () -> getState().getTerm() > term);
+
+        assertThat(dispatchCommand(action).reasons()).isEmpty();
+        runForMs(1_000);
+        assertThat(outstation.executeCount).isOne();
+    }
+
+    /** The replies of a station that was silent reach the standby, which has sent STARTDT, before the active gateway. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 300})
+    void completesAnOpeningThatWasDispatchedDuringATakeover(int leadMs) throws IOException {
+        outstation.evictsConnections = false;
+        startGateways("'singleActiveConnection': true");
+        outstation.setPosition(1, "02");
+        runForMs(3_000);
+        String active = getLink().activeGateway();
+        String standby = getStandbyGateway();
+        long silenceEndNs = world.getTimeNs() + MILLISECONDS.toNanos(3_100);
+        world.setRouteDelay((from, to) -> from.equals("rtu")
+                ? Math.max(0, silenceEndNs + (to.equals(active) ? MILLISECONDS.toNanos(leadMs) : 0) - world.getTimeNs())
+                : 0);
+        runForMs(3_000);
+        assertThat(outstation.starts).containsExactly(active, standby);
+        Decision opening = dispatchCommand(Action.OPEN);
+        assertThat(opening.outcome()).isEqualTo(Outcome.DISPATCHED);
+        runForMs(6_000);
+
+        assertThat(outstation.executeCount).isOne();
+        assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
+        assertThat(getLink().activeGateway()).isEqualTo(standby);
+        assertThat(outstation.starts).hasSize(2);
+    }
+
+    /** The uplink of the gateway that executes the command stalls for long enough that the leader follows the other one. */
+    @ParameterizedTest
+    @CsvSource({"false,COMPLETED", "true,FAILED"})
+    void logsTheResultThatAStandbyReports(boolean isRejected, PermitState expectedState) throws IOException {
+        outstation.evictsConnections = false;
+        outstation.rejectsCommands = isRejected;
+        startGateways("'singleActiveConnection': false");
+        runForMs(3_000);
+        String active = getLink().activeGateway();
+        long stallEndNs = world.getTimeNs() + MILLISECONDS.toNanos(2_500);
+        world.setRouteDelay((from, to) ->
+                from.equals(active) && !to.equals("rtu") ? Math.max(0, stallEndNs - world.getTimeNs()) : 0);
+        assertThat(dispatchCommand(Action.CLOSE).outcome()).isEqualTo(Outcome.DISPATCHED);
+        runForMs(8_000);
+
+        assertThat(getLink().activeGateway()).isNotEqualTo(active);
+        assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(expectedState);
+    }
+
+    private Decision dispatchCommand(Action action) {
+        return (Decision) submitRequest("alice", new Request.Command("command", "SPARE", action, false, null, true));
+    }
+}
