@@ -57,7 +57,12 @@ final class Caller {
 
     /** Sends a logged request that has no field besides its path parameter and a new {@code requestId}. */
     <T> CompletableFuture<T> sendAction(HttpMethod method, String uri, Class<T> replyType) {
-        return sendJson(method, uri + "?requestId=" + createRequestId(), Map.of(), RetryPolicy.HEDGED, replyType);
+        return sendJson(
+                method,
+                uri + encodeQuery(Map.of("requestId", createRequestId())),
+                Map.of(),
+                RetryPolicy.HEDGED,
+                replyType);
     }
 
     <T> CompletableFuture<T> sendJson(

@@ -6,11 +6,13 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts of one call, at most one in flight for each replica. The first definite response wins. Confined to the
@@ -36,6 +38,13 @@ final class PendingCall<T> {
     private int inFlightCount;
     private int shedCount;
     private boolean hasStartedBody;
+
+    /** Whether an attempt has ended without showing that it had no effect. */
+    private boolean hasUnsettledAttempt;
+
+    /** The rejection of the credential, which says nothing about the attempts before it. */
+    private @Nullable ApiException credentialError;
+
     private long timerId = -1;
     private ApiException lastError;
 
@@ -128,6 +137,16 @@ final class PendingCall<T> {
         if (result.isDone()) {
             return;
         }
+        hasUnsettledAttempt |= wasSent && lastError.getStatus() >= 500;
+        if (!call.method().equals(HttpMethod.GET) && (lastError.getStatus() == 401 || lastError.getStatus() == 403)) {
+            credentialError = lastError;
+        }
+        if (credentialError != null) {
+            if (inFlightCount == 0) {
+                failCall();
+            }
+            return;
+        }
         boolean isShedRepeatedly = lastError.getStatus() == ApiException.OVERLOADED
                 && ++shedCount >= MAX_SHED_ATTEMPTS
                 && inFlightCount == 0;
@@ -172,7 +191,9 @@ final class PendingCall<T> {
             failCall();
         } else {
             scheduleTimer();
-            retryCall();
+            if (credentialError == null) {
+                retryCall();
+            }
         }
     }
 
@@ -193,7 +214,15 @@ final class PendingCall<T> {
 
     private void failCall() {
         vertx.cancelTimer(timerId);
-        result.completeExceptionally(lastError);
+        if (credentialError == null) {
+            result.completeExceptionally(lastError);
+        } else if (hasUnsettledAttempt || inFlightCount > 0) {
+            result.completeExceptionally(new ApiException(
+                    ApiException.UNAVAILABLE,
+                    "an attempt may have taken effect, and another was rejected: " + credentialError.getMessage()));
+        } else {
+            result.completeExceptionally(credentialError);
+        }
     }
 
     private long getElapsedMs() {

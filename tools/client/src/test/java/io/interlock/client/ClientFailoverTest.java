@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -110,6 +111,41 @@ class ClientFailoverTest {
         Session session = connect(60_000, List.of(failWith(409)));
         assertThatThrownBy(session.commitNoOperation()::join).hasRootCauseMessage("scripted (HTTP 409)");
         assertThat(receivedBodies).hasSize(1);
+    }
+
+    @Test
+    void sendsAKeyWithReservedCharactersUnchanged() {
+        Session session = connect(
+                60_000,
+                List.of(request -> request.response()
+                        .setStatusCode(409)
+                        .end(Buffer.buffer(Json.write(Map.of(
+                                "type",
+                                "about:blank",
+                                "title",
+                                "Conflict",
+                                "status",
+                                409,
+                                "detail",
+                                request.getParam("requestId")))))));
+        assertThatThrownBy(session.withRequestIds(() -> "WO#1 & 5%+").cancelPermit("p-1")::join)
+                .hasRootCauseMessage("WO#1 & 5%+ (HTTP 409)");
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeIfTheCredentialEndsAfterALostReply() {
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        Session session = connect(60_000, List.of(request -> {
+            if (isFirst.getAndSet(false)) {
+                closeConnection(request);
+            } else {
+                failWith(401).accept(request);
+            }
+        }));
+        assertThatThrownBy(session.commitNoOperation()::join)
+                .hasMessageContaining("HTTP 401")
+                .hasMessageEndingWith("(HTTP 503)");
+        assertThatThrownBy(session.commitNoOperation()::join).hasRootCauseMessage("scripted (HTTP 401)");
     }
 
     @Test

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.overlay.Question;
 import io.interlock.modelimport.overlay.Setting;
@@ -89,6 +91,40 @@ class BoundarySourceTest extends ImportTestBase {
         assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
         assertThat(getSourceNodes(importWithOverlay(document.buildXml(), "infeed,,boundary_unconfirmed,no")))
                 .containsExactly("a1");
+    }
+
+    @Test
+    void excludesUnconfirmedSourceFromExternalNetworkOfClass() {
+        document.addEquipment("ACLineSegment", "L2", "a3", "x");
+        String classRow = "external_network,,boundary_source,north";
+        assertThat(importWithOverlay(document.buildXml(), classRow)
+                        .model()
+                        .getDefinition()
+                        .sources())
+                .extracting(Source::node, Source::externalNetwork)
+                .contains(tuple("x", null));
+        assertThat(importWithOverlay(document.buildXml(), classRow, "infeed,,boundary_unconfirmed,yes")
+                        .model()
+                        .getDefinition()
+                        .sources())
+                .extracting(Source::node, Source::externalNetwork)
+                .contains(tuple("x", "north"));
+    }
+
+    @Test
+    void rejectsUnconfirmedSharedGroundOfTieLine() {
+        document.addLineNode("g")
+                .addSwitch("Disconnector", "Q8", true, "a2", "g")
+                .addSwitch("Disconnector", "Q52", true, "a3", "g")
+                .addEquipment("Ground", "earth", "g");
+        assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
+        assertThat(importWithOverlay(document.buildXml(), "kind,Q8,,EARTHING_SWITCH", "kind,Q52,,EARTHING_SWITCH")
+                        .model()
+                        .getDefinition()
+                        .switches())
+                .filteredOn(device -> device.kind() == SwitchKind.EARTHING_SWITCH)
+                .extracting(Switch::id)
+                .containsExactly("Q8", "Q52");
     }
 
     @Test

@@ -61,10 +61,10 @@ class LossyExportTest extends ImportTestBase {
     @CsvSource({
         "Disconnector, grounded, false, n3, DISCONNECTOR, true",
         "GroundDisconnector, grounded, false, m1, EARTHING_SWITCH, true",
-        "Disconnector, grounded, true, m1, DISCONNECTOR, true",
+        "Disconnector, grounded, true, y, DISCONNECTOR, true",
         "Disconnector, x, true, n3, DISCONNECTOR, true",
         "GroundDisconnector, x, true, n3, EARTHING_SWITCH, false",
-        "Disconnector, x, true, m1, DISCONNECTOR, true",
+        "Disconnector, x, true, y, DISCONNECTOR, true",
         "Disconnector, x, false, n3, DISCONNECTOR, true"
     })
     void neverImportsSwitchOnSharedEarthAsPlainDisconnector(
@@ -74,7 +74,9 @@ class LossyExportTest extends ImportTestBase {
             String node,
             SwitchKind kind,
             boolean isUnconfirmed) {
-        document.addSwitch(otherClass, "Q51", true, earthNode, "n2")
+        document.addSwitch("Breaker", "Q3", false, "m1", "y")
+                .addEquipment("EnergyConsumer", "F", "y")
+                .addSwitch(otherClass, "Q51", true, earthNode, "n2")
                 .addSwitch("Disconnector", "Q8", true, node, earthNode);
         if (hasGround) {
             document.addEquipment("Ground", "earth", earthNode);

@@ -1,21 +1,42 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.User;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.order.OrderTable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Decides the release of tripped and switched-off devices for use by plans. */
 final class ReleaseDecider {
+    private static final String RESTORE_USER = "the restore";
+
     private ReleaseDecider() {}
+
+    /** Returns the entry that withdraws all releases, if there are any, for a format level at which a restore ends none. */
+    static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state) {
+        List<String> devices = IntStream.range(0, state.getModel().getSwitchCount())
+                .mapToObj(state::findOpenSwitch)
+                .filter(opening -> opening != null && opening.releasedBy() != null)
+                .map(OpenSwitch::device)
+                .toList();
+        Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");
+        Receipt receipt = new Receipt(
+                new Submission(RESTORE_USER, request), new SwitchRelease(RESTORE_USER, true, devices, List.of()));
+        return devices.isEmpty() ? Optional.empty() : Optional.of(new EntryContent.Answer(receipt, null));
+    }
 
     static SwitchRelease releaseSwitches(InterlockState state, User user, Request.ReleaseSwitches request) {
         DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);

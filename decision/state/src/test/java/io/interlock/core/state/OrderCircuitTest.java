@@ -9,11 +9,15 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.order.CircuitSearch;
+import io.interlock.core.state.order.OrderRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** G - a -(A0)- -[A9]- ==== L ==== -(B0)- b - H, a -(T0)- bus -(F0)- load, and the unconnected breaker X0 */
@@ -49,6 +53,30 @@ class OrderCircuitTest extends AbstractOrderTest {
         runStep("alice", step);
     }
 
+    @ParameterizedTest
+    @CsvSource({"B1, true", "B2, true", "F0, false"})
+    void relatesATripToALineEndWithThreeBreakersUnlessItIsThatOfAFeeder(String breaker, boolean isRejected) {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "a")
+                .addBreaker("A0", "a", "near", Position.OPEN)
+                .addLine("L", "near", "far")
+                .addBreaker("B1", "far", "bus1", Position.OPEN)
+                .addBreaker("B2", "far", "bus2", Position.OPEN)
+                .addBreaker("F0", "far", "load", Position.OPEN)
+                .addLoad("D", "load")
+                .buildDefinition());
+        interlock.changePoint(breaker, PointValue.CLOSED, PointValue.OPEN);
+        InterlockState state = interlock.getState();
+        IdIndex points = state.getModel().getPoints();
+
+        assertThat(OrderRules.findCloseObstacle(state, points.requireIndex("A0")) != null)
+                .isEqualTo(isRejected);
+        assertThat(new CircuitSearch(state.getTopology())
+                        .findProtectedTerminals(points.requireIndex(breaker))
+                        .anyMatch(node -> node == state.getModel().getNodes().requireIndex("far")))
+                .isEqualTo(isRejected);
+    }
+
     @Test
     void refusesTheDispatchOfAnIssuedStepAfterAWithdrawalAtTheOtherEnd() {
         interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
@@ -76,6 +104,18 @@ class OrderCircuitTest extends AbstractOrderTest {
         assertRejected("alice", createStep(id, "X0", Action.CLOSE), "Step 1: The breaker T0 at A tripped");
         interlock.submitRequest("alice", new Request.OrderRequest.ResumeOrder(null, id, "fault cleared"));
         runStep("alice", createStep(id, "X0", Action.CLOSE));
+    }
+
+    @Test
+    void stopsAtAnUpstreamTripAlthoughASensorStillReadsLiveBesideAnUnknownSwitch() {
+        interlock.changePoint("V", PointValue.LIVE);
+        interlock.changePoint("B0", PointValue.BAD_QUALITY);
+        interlock.changePoint("A9", PointValue.OPEN);
+        String id = startClosing("A9", "X0");
+        interlock.changePoint("A9", PointValue.CLOSED);
+        interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).contains("A0 at A tripped");
     }
 
     @Test

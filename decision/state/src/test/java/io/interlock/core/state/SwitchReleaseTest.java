@@ -7,6 +7,7 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
@@ -16,6 +17,8 @@ import io.interlock.core.state.log.EntryContent;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Station A has the breaker A0. Station B has the breaker B0 and the disconnector B9. */
 class SwitchReleaseTest {
@@ -107,6 +110,23 @@ class SwitchReleaseTest {
         interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
 
         assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void endsEveryReleaseAtTheRestoreOfAnEarlierFormatLevel(int formatLevel) {
+        TestInterlock old =
+                new TestInterlock(interlock.getState().getModel().getDefinition(), RuleModes.DEFAULTS, formatLevel);
+        old.changePoint("A0", PointValue.OPEN);
+        old.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("A0"), false, null, "patrolled"));
+
+        old.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        old.reloadFollower();
+
+        assertThat(old.getState()
+                        .findOpenSwitch(old.getState().getModel().getPoints().requireIndex("A0"))
+                        .isUnreleasedTrip())
+                .isTrue();
     }
 
     @Test

@@ -29,6 +29,28 @@ final class EarthResolver {
         resolver.resolveDirectEarths();
     }
 
+    /**
+     * The earth behind unconfirmed series switches is never reported, and the rules ignore an unknown earth on a side that
+     * is evidently live. A side with a source of its own always is, so no form of such switches is safe there.
+     */
+    static void rejectUnconfirmedEarthsAtSources(SourceNetwork network) {
+        EquipmentGraph graph = new EquipmentGraph(network);
+        Set<String> sourceZones = graph.findSuppliedNodes(item -> !item.role().isLoadBreaking());
+        for (Equipment item : network.getEquipment()) {
+            if (item.isSeriesSwitch()
+                    && network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item)
+                    && item.nodes().stream()
+                            .filter(sourceZones::contains)
+                            .flatMap(node -> graph.getConductors(node).stream())
+                            .anyMatch(other -> network.hasWarning(ImportWarning.DIRECT_EARTH, other))) {
+                network.addError(
+                        item.getLabel(),
+                        "it may be an earthing switch on a shared earth, and no breaker separates it from a source. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
+                                + item.role());
+            }
+        }
+    }
+
     /** Returns the overlay class of the switches with {@code role} that may be earthing switches. */
     static String getUnconfirmedClass(EquipmentRole role) {
         return "unconfirmed_" + role.name().toLowerCase(Locale.ROOT);

@@ -50,6 +50,7 @@ public final class ModelAssembler {
         overlay.addDevices();
         GapInserter.insertGaps(network);
         overlay.removeEquipment();
+        EarthResolver.rejectUnconfirmedEarthsAtSources(network);
         QuestionFinder.classifySourceBreakers(network);
         network.throwIfInvalid();
         return new ModelAssembler(network).buildModel();
@@ -84,8 +85,11 @@ public final class ModelAssembler {
             case LINE -> model.addLine(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case TRANSFORMER -> model.addTransformer(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case SOURCE -> {
-                // A row for a class would make a DC link synchronous with its other end, or with the AC neighbors.
+                // A row for a class would make a DC link, or an island without that source, synchronous with the AC
+                // neighbors.
                 Optional<OverlayRow> row = network.hasWarning(ImportWarning.DC_BOUNDARY_SOURCE, item)
+                                || (network.hasWarning(ImportWarning.BOUNDARY_UNCONFIRMED, item)
+                                        && !network.isEnabled(Setting.INFEED, item, false))
                         ? network.findRow(Setting.EXTERNAL_NETWORK, item, List.of())
                         : network.findRow(Setting.EXTERNAL_NETWORK, item);
                 String externalNetwork = row.map(OverlayRow::value).orElse(null);

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * share it. The application of entries uses {@link #collectUnsuppliedNodes}, so its result is part of the format level.
  */
 public final class CircuitSearch {
-    /** Equipment with more breakers at one end is a busbar, which a trip of one of them does not put in doubt. */
+    /** An end with more breakers may be a busbar, which the trip of one of its feeders does not put in doubt. */
     private static final int MAX_BREAKERS_AT_CIRCUIT_END = 2;
 
     private final TopologyState topology;
@@ -44,19 +44,23 @@ public final class CircuitSearch {
 
     /** Returns the terminals of the circuits that have {@code device} at one of their ends. */
     public IntStream findProtectedTerminals(int device) {
-        return getTerminals(device).flatMap(this::findCircuitEndNodes).filter(this::isCircuitTerminal);
+        return getTerminals(device)
+                .flatMap(node -> IntStream.concat(
+                        findCircuitEndNodes(node),
+                        isSharedEndBreaker(device, node) ? findSharedEndNodes(node) : IntStream.empty()))
+                .filter(this::isCircuitTerminal)
+                .distinct();
     }
 
     /** Returns a switch that {@code isRestricted}, at an end of a circuit that a close of {@code device} may energize. */
     OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
         IntPredicate isOther = other -> other != device;
         for (int terminal : getTerminals(device).toArray()) {
-            OptionalInt restricted = collectUnsuppliedNodes(IntStream.of(terminal), isOther, new IntOpenHashSet())
+            OptionalInt restricted = collectUnsuppliedNodes(
+                            IntStream.of(terminal), isOther, false, new IntOpenHashSet())
                     .intStream()
                     .filter(this::isCircuitTerminal)
-                    .flatMap(this::findCircuitEndNodes)
-                    .flatMap(this::getSwitches)
-                    .filter(isRestricted)
+                    .flatMap(node -> findEndSwitches(node, isRestricted))
                     .findFirst();
             if (restricted.isPresent()
                     && searchNodes(
@@ -76,7 +80,7 @@ public final class CircuitSearch {
      */
     IntStream findDisconnectedSwitches(int breaker, IntSet breakers, IntSet visitedNodes) {
         IntPredicate isOther = device -> !breakers.contains(device);
-        IntSet nodes = collectUnsuppliedNodes(getTerminals(breaker), isOther, visitedNodes);
+        IntSet nodes = collectUnsuppliedNodes(getTerminals(breaker), isOther, true, visitedNodes);
         return nodes.intStream()
                 .flatMap(this::getSwitches)
                 .filter(isOther.and(this::mayConduct))
@@ -85,19 +89,23 @@ public final class CircuitSearch {
 
     /**
      * Returns the nodes without a certain supply that {@code start} may reach through the switches that {@code
-     * isIncluded}, except {@code visitedNodes}, to which it adds them. A live sensor proves a supply only if a source
-     * could explain it, since its report can lag behind that of a trip.
+     * isIncluded}, except {@code visitedNodes}, to which it adds them. The report of a sensor can lag behind that of a
+     * trip. So a live one proves a supply only if a source could explain it, and never in a component of {@code start} that {@code
+     * hasJustTripped}.
      */
-    private IntSet collectUnsuppliedNodes(IntStream start, IntPredicate isIncluded, IntSet visitedNodes) {
+    private IntSet collectUnsuppliedNodes(
+            IntStream start, IntPredicate isIncluded, boolean hasJustTripped, IntSet visitedNodes) {
         IntPredicate isPassable = isIncluded.and(this::mayConduct);
         IntSet unsupplied = new IntLinkedOpenHashSet();
         IntList queue = IntArrayList.toList(start);
+        int trippedCount = hasJustTripped ? queue.size() : 0;
         for (int index = 0; index < queue.size(); index++) {
             int first = queue.getInt(index);
             IntSet component = new IntLinkedOpenHashSet();
             if (visitedNodes.contains(first)
                     || searchNodes(first, isIncluded.and(this::isClosed), isSupplied, component)
-                    || (component.intStream().anyMatch(this::hasLiveSensor)
+                    || (index >= trippedCount
+                            && component.intStream().anyMatch(this::hasLiveSensor)
                             && searchNodes(first, isPassable, isSupplied, new IntOpenHashSet()))) {
                 continue;
             }
@@ -134,21 +142,49 @@ public final class CircuitSearch {
         return false;
     }
 
+    /** Returns the switches that {@code isIncluded} at the circuit end with {@code terminal}. */
+    private IntStream findEndSwitches(int terminal, IntPredicate isIncluded) {
+        return IntStream.concat(
+                findCircuitEndNodes(terminal).flatMap(this::getSwitches).filter(isIncluded),
+                findSharedEndNodes(terminal)
+                        .flatMap(node -> getSwitches(node)
+                                .filter(device -> isIncluded.test(device) && isSharedEndBreaker(device, node))));
+    }
+
+    /** Returns the nodes that disconnectors join to {@code node} in their normal or present positions, with any number of breakers. */
+    private IntStream findSharedEndNodes(int node) {
+        return Stream.<IntPredicate>of(this::isNormallyClosed, this::mayConduct)
+                .flatMapToInt(isPassable ->
+                        collectCircuitEnd(node, isPassable, Integer.MAX_VALUE).intStream())
+                .distinct();
+    }
+
+    /** Returns whether {@code device} is a breaker whose trip can concern {@code node}: any but the only one of a circuit on its other side. */
+    private boolean isSharedEndBreaker(int device, int node) {
+        return model.getSwitchKind(device).isLoadBreaking()
+                && Stream.<IntPredicate>of(other -> true, this::isNormallyClosed, this::mayConduct)
+                        .flatMapToInt(isPassable -> collectCircuitEnd(getOtherTerminal(device, node), isPassable, 1)
+                                .intStream())
+                        .noneMatch(this::isCircuitTerminal);
+    }
+
+    private boolean isNormallyClosed(int device) {
+        return model.getSwitch(device).normalPosition() == Position.CLOSED;
+    }
+
     /**
      * Returns the nodes that disconnectors join to {@code node}, unless they form a busbar. An open disconnector does
      * not end the relation. An open bypass would make a bay look like a busbar, so the normal and the present positions
      * count too.
      */
     private IntStream findCircuitEndNodes(int node) {
-        return Stream.<IntPredicate>of(
-                        device -> true,
-                        device -> model.getSwitch(device).normalPosition() == Position.CLOSED,
-                        this::mayConduct)
-                .flatMapToInt(isPassable -> collectCircuitEnd(node, isPassable).intStream())
+        return Stream.<IntPredicate>of(device -> true, this::isNormallyClosed, this::mayConduct)
+                .flatMapToInt(isPassable -> collectCircuitEnd(node, isPassable, MAX_BREAKERS_AT_CIRCUIT_END)
+                        .intStream())
                 .distinct();
     }
 
-    private IntList collectCircuitEnd(int start, IntPredicate isPassable) {
+    private IntList collectCircuitEnd(int start, IntPredicate isPassable, int maxBreakerCount) {
         IntList nodes = IntArrayList.of(start);
         IntSet breakers = new IntOpenHashSet();
         for (int index = 0; index < nodes.size(); index++) {
@@ -160,7 +196,7 @@ public final class CircuitSearch {
                     nodes.add(getOtherTerminal(device, node));
                 }
             }
-            if (breakers.size() > MAX_BREAKERS_AT_CIRCUIT_END) {
+            if (breakers.size() > maxBreakerCount) {
                 return IntList.of();
             }
         }
