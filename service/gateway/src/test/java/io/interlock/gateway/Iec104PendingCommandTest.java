@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long the gateway reports a command as pending, and which movement it attributes to it. */
@@ -126,6 +127,98 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         assertThat(leader.getReports("A").stream().flatMap(report -> report.changes().stream()))
                 .anyMatch(change ->
                         change.value() == PointValue.CLOSED && change.sequence() > acknowledgement.sequence());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void explainsTheMovementOfAStationThatTerminatesItsSelect(boolean terminatesFirst) {
+        station.commandHandler = command -> {
+            boolean isSelect = command.objects().getFirst().isSelect();
+            station.sendAsdu(command.createReply(Cause.ACTIVATION_CONFIRMATION, !isSelect));
+            if (isSelect == terminatesFirst) {
+                station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+                station.sendAsdu(command.createReply(Cause.ACTIVATION_TERMINATION, false));
+            }
+        };
+        deliverCommand("A.Q0", Action.CLOSE);
+        assertThat(listReports().getLast().explainsMovement()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"noTermination", "negativeTermination", "reportedMovement", "passedMovement"})
+    void explainsNoMovementAfterARejectedExecute(String scenario) {
+        rejectExecutes();
+        deliverCommand("A.Q0", Action.CLOSE);
+        switch (scenario) {
+            case "reportedMovement" -> {
+                moveBreaker(DOUBLE_ON);
+                moveBreaker(DOUBLE_OFF);
+            }
+            case "passedMovement" -> {
+                station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+                station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
+            }
+            default -> {}
+        }
+        if (!scenario.equals("noTermination")) {
+            station.sendAsdu(station.getExecutes()
+                    .getLast()
+                    .createReply(Cause.ACTIVATION_TERMINATION, scenario.equals("negativeTermination")));
+        }
+        runForMs(50);
+        moveBreaker(DOUBLE_ON);
+        assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
+    }
+
+    @Test
+    void doesNotTakeTheTerminationOfAnEarlierCommandForThatOfASelect() {
+        deliverCommand("A.Q0", Action.CLOSE);
+        moveBreaker(DOUBLE_ON);
+        moveBreaker(DOUBLE_OFF);
+        rejectExecutes();
+        deliverCommand("A.Q0", Action.CLOSE);
+        sendTermination();
+        runForMs(50);
+        assertThat(listReports())
+                .filteredOn(report -> report.permitId().equals("permit-2"))
+                .extracting(CommandReport::explainsMovement)
+                .containsOnly(false);
+    }
+
+    /** The replies keep the position from before the event. On a busy connection, a second movement may be queued. */
+    @ParameterizedTest
+    @CsvSource({"false, 0, true", "true, 0, false", "false, 2100, false"})
+    void explainsAnEventThatFollowsTheConfirmationAtAStaleCache(
+            boolean isBusy, long eventDelayMs, boolean isExplained) {
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        for (int step = 0; step < 40; step++) {
+            if (isBusy) {
+                station.sendEvent(AsduType.M_ME_NC_1, 3, Float.floatToIntBits(131));
+            }
+            runForMs(50);
+        }
+        deliverCommand("A.Q0", Action.OPEN);
+        runForMs(eventDelayMs);
+        assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
+        moveBreaker(DOUBLE_OFF);
+        assertThat(listReports().getLast().explainsMovement()).isEqualTo(isExplained);
+    }
+
+    @Test
+    void doesNotTrustTheEventOfAnEarlierConnection() {
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        runForMs(1_000);
+        station.sendFrame(new byte[] {0, 0});
+        runUntil(() -> station.connectionCount == 2);
+        runForMs(5_000);
+        deliverCommand("A.Q0", Action.OPEN);
+        moveBreaker(DOUBLE_OFF);
+        assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
+    }
+
+    private void rejectExecutes() {
+        station.commandHandler = command -> station.sendAsdu(command.createReply(
+                Cause.ACTIVATION_CONFIRMATION, !command.objects().getFirst().isSelect()));
     }
 
     private void moveBreaker(int doubleState) {

@@ -5,6 +5,7 @@ import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.gateway.iec104.SwitchOperation.Phase;
 import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.Cause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -88,9 +89,11 @@ final class CommandSequencer {
         List<SwitchOperation> candidates = unresolved.stream()
                 .filter(operation -> operation.matchesResponse(response))
                 .toList();
+        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
         for (SwitchOperation operation : candidates.reversed()) {
-            boolean isAmbiguous =
-                    candidates.stream().anyMatch(other -> !other.equals(operation) && other.mayAwaitConfirmation());
+            boolean isAmbiguous = candidates.stream()
+                    .anyMatch(other -> !other.equals(operation)
+                            && (isTermination ? other.mayAwaitTermination() : other.mayAwaitConfirmation()));
             if (operation.acceptResponse(response, isAmbiguous, nowMs)) {
                 break;
             }

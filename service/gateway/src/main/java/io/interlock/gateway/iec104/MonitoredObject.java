@@ -37,6 +37,12 @@ final class MonitoredObject {
     private int dataSincePoll;
 
     private boolean hasDataSincePoll;
+    /** True if the station had no queued event at the last poll, and that followed {@link #latestEvent}. */
+    private boolean wasQueueEmpty;
+
+    /** True if {@link #latestEvent} precedes this connection, or a loss of events on it. */
+    private boolean mayHaveLostLaterEvent = true;
+
     private boolean isAwaitingReply;
     private boolean isMissing;
     private int pollCount;
@@ -70,6 +76,16 @@ final class MonitoredObject {
     /** Returns the value of the latest event, even if no reply has confirmed it. */
     int getLatestRawValue() {
         return latestEvent.isPresent() ? latestEvent.getRawValue() : rawValue;
+    }
+
+    /** Returns true if the latest event has {@code value}, and no later one was lost or queued at the last poll. */
+    boolean hasCurrentEvent(int value) {
+        return latestEvent.isPresent()
+                && latestEvent.getRawValue() == value
+                && !isEventOutdated
+                && !mayHaveLostLaterEvent
+                && !latestEvent.isDelayed()
+                && wasQueueEmpty;
     }
 
     boolean hasEvent(UnconfirmedEvent event) {
@@ -108,6 +124,7 @@ final class MonitoredObject {
         }
         isAwaitingReply = false;
         isMissing = false;
+        wasQueueEmpty = false;
         int merged = hasDataSincePoll ? mergeValues(dataSincePoll, replyValue) : replyValue;
         boolean needsPoll = merged != replyValue && !latestEvent.isContradicted();
         if (!latestEvent.isPresent() || isEquivalent(latestEvent.getRawValue(), replyValue)) {
@@ -136,6 +153,8 @@ final class MonitoredObject {
             }
             isEventOutdated = true;
             isEventInBacklog = isInBacklog;
+            mayHaveLostLaterEvent = false;
+            wasQueueEmpty = false;
         }
         isEventOutdated &= !movements.recordEvent(eventValue, nowNs);
         if (wasChange || latestEvent.isChange()) {
@@ -152,6 +171,7 @@ final class MonitoredObject {
     }
 
     void recordEmptyQueue(long timeNs) {
+        wasQueueEmpty = true;
         movements.recordEmptyQueue(timeNs);
     }
 
@@ -186,6 +206,7 @@ final class MonitoredObject {
     /** Makes the point unknown, because the end of a stream leaves the readings known while another gateway has a link. */
     void resetValue() {
         movements = new MovementFilter();
+        mayHaveLostLaterEvent = true;
         latestEvent.discardUnlessChange();
         boolean wasUnconfirmed = rawValue == RawValue.UNCONFIRMED;
         rawValue = badQuality;

@@ -130,6 +130,18 @@ final class StationReadings {
                 : RawValue.getBadQuality(isSensor);
     }
 
+    /** Returns true if each contact of {@code pointId} last showed {@code rawValue}, even in an unconfirmed event. */
+    boolean hasLatestValue(String pointId, int rawValue) {
+        return requireNonNull(pointsById.get(pointId)).objects().stream()
+                .allMatch(contact -> contact.getLatestRawValue() == rawValue);
+    }
+
+    /** Returns true if {@link MonitoredObject#hasCurrentEvent} holds for each contact of {@code pointId}. */
+    boolean hasCurrentEvent(String pointId, int rawValue) {
+        return requireNonNull(pointsById.get(pointId)).objects().stream()
+                .allMatch(contact -> contact.hasCurrentEvent(rawValue));
+    }
+
     /** Returns a test for whether switch {@code pointId} has reported the position, however briefly, since this call. */
     BooleanSupplier watchPosition(String pointId, boolean isClosed) {
         List<MonitoredObject> contacts = requireNonNull(pointsById.get(pointId)).objects();

@@ -55,7 +55,9 @@ final class SwitchOperation {
     /** Whether a poll has shown the target position of a command that this normally ends. */
     private boolean hasArrived;
 
-    private boolean explainsMovement;
+    /** Null until the handshake starts. */
+    private @Nullable MovementEvidence evidence;
+
     private String detail = "";
 
     enum Phase {
@@ -113,6 +115,11 @@ final class SwitchOperation {
         return !isOperatingTimeOver && !hasArrived;
     }
 
+    /** Returns whether a termination that matches a later command may end this one instead. */
+    boolean mayAwaitTermination() {
+        return !endDetector.isTerminated();
+    }
+
     /** Ends a command that the configuration does not allow to be sent. */
     void rejectIfUnsendable() {
         if (station.getSettings().isShadow()) {
@@ -131,11 +138,12 @@ final class SwitchOperation {
 
     void startHandshake(long nowMs) {
         hasReportedTarget = station.watchPosition(command.device(), isClose());
+        evidence = new MovementEvidence(command, station, nowMs);
         station.setValueListener(command.device(), this::applyValue);
         sendActivation(usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
     }
 
-    /** Sends the execute of a confirmed select, or cancels the select at the deadline. */
+    /** Sends the execute of a confirmed select, or cancels the select at the deadline. Call it after each frame. */
     void advanceHandshake(long nowMs) {
         if (isSelectOutstanding() && nowMs > getDeadlineMs()) {
             sendRequest(Cause.DEACTIVATION, InformationObject.SELECT);
@@ -152,6 +160,8 @@ final class SwitchOperation {
             }
         } else if (phase == Phase.SELECTED && sender.isWindowOpen()) {
             sendActivation(Phase.EXECUTING, nowMs);
+        } else if (getEvidence().evaluateEvents(nowMs)) {
+            repeatStatus();
         }
     }
 
@@ -175,6 +185,14 @@ final class SwitchOperation {
     boolean acceptResponse(Asdu response, boolean isAmbiguous, long nowMs) {
         boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
         boolean isSelect = !isTermination && response.objects().getFirst().isSelect();
+        boolean provesOperation = isTermination && !response.isRejection() && !isAmbiguous;
+        if (phase == Phase.ABORTED && provesOperation && getEvidence().maySelectOperate()) {
+            endDetector.recordTermination(nowMs);
+            getEvidence().recordTermination();
+            getEvidence().evaluateAbortedHandshake();
+            repeatStatus();
+            return true;
+        }
         boolean isExpected = isSelect ? phase == Phase.SELECTING : phase == Phase.EXECUTING || phase == Phase.CONFIRMED;
         if (!isExpected
                 || !(isTermination
@@ -184,13 +202,16 @@ final class SwitchOperation {
         }
         if (isTermination) {
             endDetector.recordTermination(nowMs);
-        } else if (phase == Phase.EXECUTING) {
-            // A switch that has left its position before the confirmation may have tripped.
-            explainsMovement = isInOriginalPosition();
+            if (provesOperation) {
+                getEvidence().recordTermination();
+            }
+        } else if (!isSelect && !response.isRejection()) {
+            getEvidence().recordExecuteConfirmation(phase == Phase.EXECUTING, nowMs);
         }
         boolean isFirstFrame = isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
         if (!response.isRejection()) {
             if (isSelect) {
+                getEvidence().recordSelectConfirmation();
                 setPhase(Phase.SELECTED, nowMs);
             } else {
                 confirmExecute(nowMs);
@@ -247,13 +268,19 @@ final class SwitchOperation {
             ChangeStream stream = station.getStream();
             stream.appendCommandStatus(
                     new CommandReport(
-                            stream.getSequence() + 1, command.permitId(), status, detail, isPending, explainsMovement),
+                            stream.getSequence() + 1,
+                            command.permitId(),
+                            status,
+                            detail,
+                            isPending,
+                            evidence != null && evidence.explainsMovement()),
                     command.device());
         }
     }
 
     /** Handles a new value of the switch before the stream reports it, until a later command for that switch starts. */
     private void applyValue(int rawValue) {
+        getEvidence().recordValue(rawValue);
         if (rawValue == ValueDecoder.toPosition(isClose())) {
             if (phase == Phase.EXECUTING && hasPolledSinceExecute.getAsBoolean()) {
                 // The station sends no confirmation, and only a movement after the acknowledgement is the command's.
@@ -279,8 +306,8 @@ final class SwitchOperation {
         }
     }
 
-    private boolean isInOriginalPosition() {
-        return station.getRawValue(command.device()) == ValueDecoder.toPosition(!isClose());
+    private MovementEvidence getEvidence() {
+        return requireNonNull(evidence);
     }
 
     private String describeRejection(Asdu response, boolean isSelect) {
@@ -316,7 +343,7 @@ final class SwitchOperation {
 
     private void abortHandshake(CommandStatus newStatus, String reason, long nowMs) {
         setPhase(Phase.ABORTED, nowMs);
-        explainsMovement = false;
+        getEvidence().evaluateAbortedHandshake();
         setStatus(newStatus, true, reason);
     }
 
@@ -324,8 +351,7 @@ final class SwitchOperation {
         setPhase(newPhase, nowMs);
         if (newPhase == Phase.EXECUTING) {
             hasPolledSinceExecute = station.watchPolls(command.device());
-            // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
-            explainsMovement = isInOriginalPosition() && (!usesDirectExecute() || station.isFresh(nowMs));
+            getEvidence().recordExecute(usesDirectExecute(), nowMs);
         }
         sendRequest(Cause.ACTIVATION, newPhase == Phase.SELECTING ? InformationObject.SELECT : 0);
     }

@@ -1,0 +1,111 @@
+package io.interlock.gateway.iec104;
+
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.model.Action;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides whether one command causes the next movement of its switch to the target position. The station must have
+ * accepted the command while the switch was in its original position, because an earlier movement may be a trip.
+ */
+final class MovementEvidence {
+    /** How long after the acceptance the event of a breaker's movement is expected. */
+    private static final long MAX_EVENT_DELAY_MS = 2_000;
+
+    private final StationReadings station;
+    private final String device;
+    private final int targetPosition;
+    private final int originalPosition;
+    private final BooleanSupplier hasReportedTarget;
+    private final boolean wasFreshAtStart;
+
+    private boolean explainsMovement;
+    private boolean hasPublishedTarget;
+
+    /** Until when an event of the target position is attributed, if only an event showed the original position. */
+    private long eventDeadlineMs = Long.MIN_VALUE;
+
+    /** True if the switch was in its original position when the select was confirmed, and the execute is unconfirmed. */
+    private boolean maySelectOperate;
+
+    private boolean isTerminated;
+
+    /** Call it before the first frame of {@code command} is sent. */
+    MovementEvidence(FieldCommand command, StationReadings station, long nowMs) {
+        boolean isClose = command.action() == Action.CLOSE;
+        this.station = station;
+        device = command.device();
+        targetPosition = ValueDecoder.toPosition(isClose);
+        originalPosition = ValueDecoder.toPosition(!isClose);
+        hasReportedTarget = station.watchPosition(device, isClose);
+        wasFreshAtStart = station.isFresh(nowMs);
+    }
+
+    boolean explainsMovement() {
+        return explainsMovement;
+    }
+
+    boolean maySelectOperate() {
+        return maySelectOperate;
+    }
+
+    void recordSelectConfirmation() {
+        maySelectOperate = wasFreshAtStart && isInOriginalPosition();
+    }
+
+    /** Records that the execute is being sent. {@code isDirect} is true if no select preceded it. */
+    void recordExecute(boolean isDirect, long nowMs) {
+        // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
+        if (!isDirect || station.isFresh(nowMs)) {
+            evaluatePosition(nowMs);
+        }
+    }
+
+    /** {@code isFirstResponse} is false if a poll or a termination has already shown that the station accepted it. */
+    void recordExecuteConfirmation(boolean isFirstResponse, long nowMs) {
+        maySelectOperate = false;
+        if (isFirstResponse) {
+            // A switch that has left its position before the confirmation may have tripped.
+            evaluatePosition(nowMs);
+        }
+    }
+
+    /** Records a positive termination that cannot belong to another command. */
+    void recordTermination() {
+        isTerminated = true;
+    }
+
+    /** Call it when the handshake has failed. A station that terminates it with success has operated on the select. */
+    void evaluateAbortedHandshake() {
+        eventDeadlineMs = Long.MIN_VALUE;
+        boolean hasPassedTarget = hasReportedTarget.getAsBoolean() && !station.hasLatestValue(device, targetPosition);
+        explainsMovement = maySelectOperate && isTerminated && !hasPublishedTarget && !hasPassedTarget;
+    }
+
+    /** Records a value that the stream is about to report. */
+    void recordValue(int rawValue) {
+        hasPublishedTarget |= rawValue == targetPosition;
+    }
+
+    /** Returns true if an event has just proved that the command moves the switch. */
+    boolean evaluateEvents(long nowMs) {
+        if (nowMs > eventDeadlineMs || hasPublishedTarget || !station.hasLatestValue(device, targetPosition)) {
+            return false;
+        }
+        eventDeadlineMs = Long.MIN_VALUE;
+        explainsMovement = true;
+        return true;
+    }
+
+    /** Replies that contradict the latest event come from a stale cache, or show a trip, after which no event follows. */
+    private void evaluatePosition(long nowMs) {
+        explainsMovement = isInOriginalPosition();
+        boolean awaitsEvent =
+                !explainsMovement && station.isFresh(nowMs) && station.hasCurrentEvent(device, originalPosition);
+        eventDeadlineMs = awaitsEvent ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
+    }
+
+    private boolean isInOriginalPosition() {
+        return station.getRawValue(device) == originalPosition;
+    }
+}
