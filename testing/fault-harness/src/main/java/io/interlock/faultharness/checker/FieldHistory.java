@@ -32,6 +32,7 @@ final class FieldHistory {
 
     private static final long MAX_HIDDEN_TRAVEL_NS = TimeUnit.SECONDS.toNanos(15);
     private static final long REPLY_CACHE_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long SLOW_LINK_TRANSIT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /**
      * One run of a drive. {@code endNs} equals {@code startNs} if it did not finish.
@@ -54,6 +55,8 @@ final class FieldHistory {
     private final Set<String> cachingStations;
     private final Set<String> cachedReplyStations;
     private final Set<String> batchedReplyStations;
+    private final Set<String> slowLinkStations;
+    private final Set<String> hiddenAcceptanceStations;
 
     /** For each station, maps the arrival time of a poll to the time of its reply. */
     private final Map<String, NavigableMap<Long, Long>> replyTimesByStation = new HashMap<>();
@@ -73,6 +76,8 @@ final class FieldHistory {
         cachingStations = readStations(directory, Set.of("STATION_WIDE_CACHE"));
         cachedReplyStations = readStations(directory, Set.of("CACHED_REPLIES"));
         batchedReplyStations = readStations(directory, Set.of("BATCHED_REPLIES"));
+        hiddenAcceptanceStations = readStations(directory, Set.of("OPERATE_ON_SELECT", "NO_COMMAND_TERMINATION"));
+        slowLinkStations = readStations(directory, Set.of("SLOW_LINK"));
         singleFrameStations.addAll(readStations(directory, Set.of("OPERATE_ON_SELECT")));
         singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
         slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
@@ -210,8 +215,13 @@ final class FieldHistory {
                 .toList();
     }
 
+    /** Returns what the service reads for {@code point} between the two times if its station is fresh, if that is certain. */
+    Optional<Value> findSettledReport(Grid.Point point, long startNs, long endNs) {
+        return findConstantReport(point, startNs - getMaxReportDelayNs(point.station()), endNs);
+    }
+
     /** Returns how long a position must last at the fresh {@code station} until the service reads it. */
-    long getMaxReportDelayNs(String station) {
+    private long getMaxReportDelayNs(String station) {
         return cachingStations.contains(station)
                         || cachedReplyStations.contains(station)
                         || batchedReplyStations.contains(station)
@@ -252,26 +262,39 @@ final class FieldHistory {
 
     /** Returns whether the replies of its station may have kept {@code point} unknown from {@code startNs} to {@code endNs}. */
     boolean mayHaveStayedUnknown(Grid.Point point, long startNs, long endNs) {
-        boolean hasDelayedReplies =
-                cachedReplyStations.contains(point.station()) || batchedReplyStations.contains(point.station());
+        boolean hasDelayedReplies = cachedReplyStations.contains(point.station())
+                || batchedReplyStations.contains(point.station())
+                || slowLinkStations.contains(point.station());
         return (mayBeContradicted(point, startNs) && mayBeContradicted(point, endNs))
                 || (hasDelayedReplies && !hasConfirmedValue(point, startNs, endNs - MAX_READING_AGE_NS));
     }
 
     /**
      * Returns whether a reply up to {@code endNs} confirmed a known value that {@code point} had at {@code startNs} or later.
-     * The value must have lasted from the poll to the reply, and for the lifetime of a cached reply.
+     * The value must have lasted from the poll to the reply, and for the lifetime of a cached reply. On a slow link it must
+     * have lasted from the sending of the poll to the end of the reply's transmission, which only the next poll bounds.
      */
     private boolean hasConfirmedValue(Grid.Point point, long startNs, long endNs) {
         long cacheLifetimeNs = cachedReplyStations.contains(point.station()) ? REPLY_CACHE_LIFETIME_NS : 0;
-        return getReplyTimesNs(point.station()).tailMap(startNs - MAX_READING_AGE_NS).entrySet().stream()
-                .takeWhile(poll -> poll.getValue() <= endNs)
-                .flatMap(poll -> findConstantReport(
-                        point,
-                        Math.min(poll.getKey(), poll.getValue() - cacheLifetimeNs),
-                        Math.max(startNs, poll.getValue()))
-                        .stream())
-                .anyMatch(value -> value != Value.UNKNOWN);
+        boolean isSlow = slowLinkStations.contains(point.station());
+        NavigableMap<Long, Long> replyTimesNs = getReplyTimesNs(point.station());
+        for (Map.Entry<Long, Long> poll :
+                replyTimesNs.tailMap(startNs - MAX_READING_AGE_NS).entrySet()) {
+            long sentNs = poll.getKey() - (isSlow ? SLOW_LINK_TRANSIT_NS : 0);
+            long receivedNs = isSlow
+                    ? Objects.requireNonNullElse(replyTimesNs.higherKey(poll.getValue()), Long.MAX_VALUE)
+                    : poll.getValue();
+            if (poll.getValue() > endNs || receivedNs == Long.MAX_VALUE) {
+                return false;
+            }
+            if (findConstantReport(
+                            point, Math.min(sentNs, poll.getValue() - cacheLifetimeNs), Math.max(startNs, receivedNs))
+                    .filter(value -> value != Value.UNKNOWN)
+                    .isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether cached replies may contradict an event of {@code point} at {@code timeNs}, which makes it unknown. */
@@ -306,6 +329,11 @@ final class FieldHistory {
     /** Returns whether the first frame of a command starts the drive at {@code station}. */
     boolean operatesOnFirstFrame(String station) {
         return singleFrameStations.contains(station);
+    }
+
+    /** Returns whether {@code station} rejects each execute, and never says that it has operated on the select. */
+    boolean hidesAcceptance(String station) {
+        return hiddenAcceptanceStations.contains(station);
     }
 
     /** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */

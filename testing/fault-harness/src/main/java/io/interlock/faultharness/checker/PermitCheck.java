@@ -1,6 +1,7 @@
 package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** Checks that a permit is dispatched at most once, and not after its cancellation, its expiry or a section change. */
 final class PermitCheck {
     private static final long PERMIT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
+    private static final Set<Value> KNOWN_VALUES = Set.of(Value.ON, Value.OFF);
 
     private final RunHistory run;
     private final Report report;
@@ -31,12 +33,13 @@ final class PermitCheck {
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
             PermitHistory permit = run.permits().get(timed.decision().permitId());
             if (permit != null && !permit.issue().equals(timed)) {
-                checkDispatch(permit.issue().latestNs(), timed);
+                checkDispatch(permit.issue(), timed);
             }
         }
     }
 
-    private void checkDispatch(long issuedNs, TimedDecision timed) {
+    private void checkDispatch(TimedDecision issue, TimedDecision timed) {
+        long issuedNs = issue.latestNs();
         RecordedDecision decision = timed.decision();
         long ageNs = timed.earliestNs() - issuedNs;
         if (ageNs > PERMIT_LIFETIME_NS) {
@@ -46,7 +49,7 @@ final class PermitCheck {
                     () -> "%s used a permit that was %.3f s old".formatted(decision, ageNs / 1e9));
         }
         Set<Integer> nodes = run.grid().findTerminalSectionNodes(decision.device());
-        findChangedPoint(decision, nodes, issuedNs, timed.earliestNs())
+        findChangedPoint(nodes, issue, timed)
                 .ifPresent(point -> report.addCase(
                         Promise.SECTION_CHANGE,
                         !decision.isAccepted(),
@@ -63,20 +66,32 @@ final class PermitCheck {
         }
     }
 
-    /**
-     * A station that was unknown throughout hides its changes. Only the device's own station was certainly known when
-     * the permit was issued, and not even that one for the opening of a load-breaking device. There, a point hides its
-     * changes only if the station's replies kept it unknown from the issue to the dispatch.
-     */
-    private Optional<Grid.Point> findChangedPoint(
-            RecordedDecision decision, Set<Integer> nodes, long issuedNs, long dispatchNs) {
-        if (decision.isLoadBreakingOpening()) {
-            return Optional.empty();
-        }
+    /** A point that was unknown from {@code issue} to {@code dispatch} changes no section, whatever its contact does. */
+    private Optional<Grid.Point> findChangedPoint(Set<Integer> nodes, TimedDecision issue, TimedDecision dispatch) {
+        long lastChangeNs = dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
         return run.grid().findAttachedPoints(nodes).stream()
-                .filter(point -> point.station().equals(decision.device().station())
-                        && run.field().hasSentChange(point, issuedNs, dispatchNs - FieldHistory.MAX_READING_AGE_NS)
-                        && !run.field().mayHaveStayedUnknown(point, issuedNs, dispatchNs))
+                .filter(point -> run.field().hasSentChange(point, issue.latestNs(), lastChangeNs)
+                        && wasKnown(point, issue, dispatch))
                 .findFirst();
+    }
+
+    /** Returns whether the record proves that the service knew {@code point} at some time from {@code issue} to {@code dispatch}. */
+    private boolean wasKnown(Grid.Point point, TimedDecision issue, TimedDecision dispatch) {
+        // A permit proves that its own station was fresh, except that of an opening.
+        boolean isPermitStation = !issue.decision().isLoadBreakingOpening()
+                && point.station().equals(issue.decision().device().station());
+        if (isPermitStation && !run.field().mayHaveStayedUnknown(point, issue.latestNs(), dispatch.earliestNs())) {
+            return true;
+        }
+        boolean wasFreshAtIssue =
+                isPermitStation || run.service().findFreshStations(issue).test(point.station());
+        return (wasFreshAtIssue
+                        && run.field()
+                                .findSettledReport(point, issue.earliestNs(), issue.latestNs())
+                                .filter(KNOWN_VALUES::contains)
+                                .isPresent())
+                || run.findProofOfReading(point, KNOWN_VALUES, issue.latestNs(), dispatch.earliestNs())
+                        .filter(sample -> sample.receiveNs() <= dispatch.earliestNs())
+                        .isPresent();
     }
 }

@@ -1,10 +1,12 @@
 package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordDirectory;
 import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,16 @@ record RunHistory(
                         .map(RecordedObservation.Trip::device)
                         .collect(Collectors.toSet()),
                 PermitHistory.collectPermits(clients));
+    }
+
+    /** Returns the first sample between the two times at which the service must have read one of {@code values}. */
+    Optional<RecordedObservation.LinkSample> findProofOfReading(
+            Grid.Point point, Set<Value> values, long startNs, long endNs) {
+        return service.listFreshSamples(point.station(), startNs, endNs)
+                .filter(sample -> field.findSettledReport(point, sample.sendNs(), sample.receiveNs())
+                        .filter(values::contains)
+                        .isPresent())
+                .findFirst();
     }
 
     /** Outside a storm, only the trips of the harness itself excuse an accident. */

@@ -20,12 +20,14 @@ final class ServiceHistory {
     private record Period(long startNs, long endNs) {}
 
     private final List<RecordedObservation.HealedFault> faults;
+    private final List<RecordedObservation.GatewayChange> gatewayChanges;
     private final Map<Long, Period> leadershipsByTerm = new HashMap<>();
     private final NavigableMap<Long, RecordedObservation.LinkSample> samplesBySendTime = new TreeMap<>();
     private final NavigableMap<Long, RecordedObservation.LinkSample> samplesByReceiveTime = new TreeMap<>();
 
     ServiceHistory(ClientHistory clients) {
         faults = clients.listObservations(RecordedObservation.HealedFault.class);
+        gatewayChanges = clients.listObservations(RecordedObservation.GatewayChange.class);
         for (RecordedExchange status : clients.listExchanges("GET", "/v1/status")) {
             if (status.reply().path("role").asText().equals("LEADER")
                     && status.reply().path("ready").asBoolean()) {
@@ -69,6 +71,34 @@ final class ServiceHistory {
     Stream<RecordedObservation.LinkSample> listFreshSamples(String station, long startNs, long endNs) {
         return samplesBySendTime.subMap(startNs, endNs).values().stream()
                 .filter(sample -> !sample.lateStations().contains(station));
+    }
+
+    /** Returns whether one leader followed {@code station} through one gateway, fresh and without a fault, between the two times. */
+    boolean isStreamUninterrupted(String station, long startNs, long endNs) {
+        var first = samplesByReceiveTime.floorEntry(startNs);
+        if (first == null
+                || !listFaults(startNs, endNs).isEmpty()
+                || leadershipsByTerm.values().stream()
+                        .noneMatch(period -> period.startNs() <= startNs && endNs <= period.endNs())
+                || gatewayChanges.stream()
+                        .anyMatch(change -> change.station().equals(station)
+                                && startNs <= change.sendNs()
+                                && change.sendNs() <= endNs)) {
+            return false;
+        }
+        long previousSendNs = first.getValue().sendNs();
+        for (RecordedObservation.LinkSample sample :
+                samplesBySendTime.tailMap(previousSendNs).values()) {
+            if (sample.lateStations().contains(station)
+                    || sample.receiveNs() - previousSendNs > LINK_SAMPLE_VALIDITY_NS) {
+                return false;
+            }
+            if (sample.receiveNs() >= endNs) {
+                return true;
+            }
+            previousSendNs = sample.sendNs();
+        }
+        return false;
     }
 
     List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {

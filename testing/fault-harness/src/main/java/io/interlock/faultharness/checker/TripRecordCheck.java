@@ -12,21 +12,30 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Compares the recorded openings of breakers, and the causes of all movements, with the field. */
 final class TripRecordCheck {
     /** The operating window of a breaker over IEC 104, with the age of the station's clock. */
     private static final long MAX_WINDOW_NS = TimeUnit.SECONDS.toNanos(25);
 
+    /** A station that hides travel terminates a command negatively after 200 ms, and the opening then counts as a trip. */
+    private static final long MAX_BREAKER_TIME_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private final RunHistory run;
     private final Report report;
     private final NavigableMap<Long, TimedDecision> decisionsByVersion = new TreeMap<>();
+    private final Map<Grid.Point, List<FieldHistory.Movement>> commandsByDevice;
+    private long commandedCount;
     private long tripCount;
     private long recordedTripCount;
 
     TripRecordCheck(RunHistory run, Report report) {
         this.run = run;
         this.report = report;
+        commandsByDevice =
+                run.field().listMovements().stream().collect(Collectors.groupingBy(FieldHistory.Movement::device));
         run.clients()
                 .getTimedDecisions()
                 .forEach(timed -> decisionsByVersion.put(timed.decision().version(), timed));
@@ -42,7 +51,8 @@ final class TripRecordCheck {
                 checkBreaker(device);
             }
         }
-        report.addNote("Trips in the field: " + tripCount + "; openings recorded as trips: " + recordedTripCount);
+        report.addNote("Trips in the field: " + tripCount + "; openings recorded as trips: " + recordedTripCount
+                + "; commanded openings judged: " + commandedCount);
     }
 
     private void checkPermits(Grid.Point device) {
@@ -72,14 +82,17 @@ final class TripRecordCheck {
                 continue;
             }
             openingCount++;
-            if (run.field().hasTripped(breaker, timeNs, timeNs)) {
-                tripCount++;
-                long closeNs = index == 0 ? Long.MIN_VALUE : changeTimesNs.get(index - 1);
-                long recloseNs = index + 1 == changeTimesNs.size() ? Long.MAX_VALUE : changeTimesNs.get(index + 1);
-                if (findProofOfReading(breaker, Value.ON, closeNs, timeNs).isPresent()) {
-                    findProofOfReading(breaker, Value.OFF, timeNs, recloseNs)
-                            .ifPresent(sample -> checkTrip(breaker, timeNs, sample.receiveNs()));
-                }
+            boolean isTrip = run.field().hasTripped(breaker, timeNs, timeNs);
+            tripCount += isTrip ? 1 : 0;
+            long closeNs = index == 0 ? Long.MIN_VALUE : changeTimesNs.get(index - 1);
+            long recloseNs = index + 1 == changeTimesNs.size() ? Long.MAX_VALUE : changeTimesNs.get(index + 1);
+            Optional<LinkSample> proof = run.findProofOfReading(breaker, Set.of(Value.ON), closeNs, timeNs)
+                    .flatMap(closed -> run.findProofOfReading(breaker, Set.of(Value.OFF), timeNs, recloseNs));
+            if (proof.isPresent() && isTrip) {
+                checkTrip(breaker, timeNs, proof.get().receiveNs());
+            } else if (proof.isPresent()
+                    && isAttributable(breaker, timeNs, proof.get().receiveNs())) {
+                checkCommandedOpening(breaker, timeNs, proof.get().receiveNs());
             }
         }
         List<RecordedMovement> openings = run.movements().listMovements(breaker).stream()
@@ -96,35 +109,63 @@ final class TripRecordCheck {
         }
     }
 
-    /** Returns the first sample between the two times at which the service must have read {@code value}. */
-    private Optional<LinkSample> findProofOfReading(Grid.Point breaker, Value value, long startNs, long endNs) {
-        return run.service()
-                .listFreshSamples(breaker.station(), startNs, endNs)
-                .filter(sample -> {
-                    long oldestNs = sample.sendNs() - run.field().getMaxReportDelayNs(breaker.station());
-                    return run.field()
-                            .findConstantReport(breaker, oldestNs, sample.receiveNs())
-                            .equals(Optional.of(value));
-                })
-                .findFirst();
+    private void checkTrip(Grid.Point breaker, long tripNs, long knownNs) {
+        report.addCase(
+                Promise.TRIP_RECORDS,
+                hasRecordedOpening(
+                        breaker,
+                        tripNs,
+                        knownNs,
+                        movement -> movement.isUncommanded() || mayHaveCausedOpening(movement, tripNs)),
+                () -> "the trip of " + breaker.id() + " at " + tripNs + " ns is missing, or attributed to a permit");
     }
 
-    private void checkTrip(Grid.Point breaker, long tripNs, long knownNs) {
-        boolean isRecorded = run.movements().listMovements(breaker).stream().anyMatch(movement -> {
+    private void checkCommandedOpening(Grid.Point breaker, long openingNs, long knownNs) {
+        commandedCount++;
+        report.addCase(
+                Promise.TRIP_RECORDS,
+                hasRecordedOpening(
+                        breaker,
+                        openingNs,
+                        knownNs,
+                        movement -> !movement.permitId().isEmpty()),
+                () -> "the commanded opening of " + breaker.id() + " at " + openingNs
+                        + " ns is missing, or recorded as a trip");
+    }
+
+    /** Returns whether the station accepted a command while {@code breaker} read closed, and the service saw all of it in order. */
+    private boolean isAttributable(Grid.Point breaker, long openingNs, long knownNs) {
+        FieldHistory.Movement command = commandsByDevice.getOrDefault(breaker, List.of()).stream()
+                .filter(movement ->
+                        !movement.isClose() && movement.startNs() <= openingNs && openingNs <= movement.endNs())
+                .findFirst()
+                .orElse(null);
+        if (command == null || openingNs - command.acceptedNs() > MAX_BREAKER_TIME_NS) {
+            return false;
+        }
+        long startNs = command.acceptedNs() - FieldHistory.MAX_READING_AGE_NS;
+        return run.field()
+                        .findSettledReport(breaker, command.acceptedNs(), command.acceptedNs())
+                        .equals(Optional.of(Value.ON))
+                && !run.field().hidesAcceptance(breaker.station())
+                && !run.field().hasNewConnection(breaker.station(), startNs, knownNs)
+                && run.service().isStreamUninterrupted(breaker.station(), startNs, knownNs);
+    }
+
+    /** Returns whether an opening with {@code hasCause} was, or may have been, recorded between the two times. */
+    private boolean hasRecordedOpening(
+            Grid.Point breaker, long openingNs, long knownNs, Predicate<RecordedMovement> hasCause) {
+        return run.movements().listMovements(breaker).stream().anyMatch(movement -> {
             Map.Entry<Long, TimedDecision> before = decisionsByVersion.lowerEntry(movement.version());
             Map.Entry<Long, TimedDecision> after = decisionsByVersion.ceilingEntry(movement.version());
-            if (after != null && after.getValue().latestNs() < tripNs) {
+            if (after != null && after.getValue().latestNs() < openingNs) {
                 return false;
             }
             return movement.omittedCount() > 0
                     || ((before == null || before.getValue().earliestNs() <= knownNs)
                             && !movement.isClose()
-                            && (movement.isUncommanded() || mayHaveCausedOpening(movement, tripNs)));
+                            && hasCause.test(movement));
         });
-        report.addCase(
-                Promise.TRIP_RECORDS,
-                isRecorded,
-                () -> "the trip of " + breaker.id() + " at " + tripNs + " ns is missing, or attributed to a permit");
     }
 
     /** Nothing tells a trip from a command that can act. IEC 104 has no permit id, and its events can be overtaken. */

@@ -40,6 +40,7 @@ public final class ServiceClient implements AutoCloseable {
     private final Recorder recorder;
     private final ExecutorService attempts = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, String> replicaUrls = new ConcurrentHashMap<>();
+    private final Map<String, String> activeGatewaysByStation = new ConcurrentHashMap<>();
     private final String requestIdPrefix = UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicLong requestCount = new AtomicLong();
     private final List<String> replicas = new CopyOnWriteArrayList<>();
@@ -162,6 +163,16 @@ public final class ServiceClient implements AutoCloseable {
                             isStale.or(
                                     link -> link.path("ageMs").asLong() > RecordedObservation.LinkSample.MAX_AGE_MS)),
                     selectStations(reply.body(), isStale)));
+            reply.body().forEach(link -> recordGatewayChange(link, sendNs));
+        }
+    }
+
+    private void recordGatewayChange(JsonNode link, long sendNs) {
+        String station = link.path("station").asText();
+        String gateway = link.path("activeGateway").asText("");
+        String previous = activeGatewaysByStation.put(station, gateway);
+        if (previous != null && !previous.equals(gateway)) {
+            recorder.addObservation(new RecordedObservation.GatewayChange(station, sendNs));
         }
     }
 

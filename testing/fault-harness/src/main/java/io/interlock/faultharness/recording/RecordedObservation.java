@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = RecordedObservation.TelemetryDelay.class, name = "telemetryDelay"),
     @JsonSubTypes.Type(value = RecordedObservation.Storm.class, name = "storm"),
     @JsonSubTypes.Type(value = RecordedObservation.LinkSample.class, name = "linkSample"),
+    @JsonSubTypes.Type(value = RecordedObservation.GatewayChange.class, name = "gatewayChange"),
     @JsonSubTypes.Type(value = RecordedObservation.ModelChange.class, name = "modelChange"),
     @JsonSubTypes.Type(value = RecordedObservation.IdExchange.class, name = "idExchange"),
     @JsonSubTypes.Type(value = RecordedObservation.Trip.class, name = "trip"),
@@ -31,6 +32,7 @@ public sealed interface RecordedObservation
                 RecordedObservation.TelemetryDelay,
                 RecordedObservation.Storm,
                 RecordedObservation.LinkSample,
+                RecordedObservation.GatewayChange,
                 RecordedObservation.ModelChange,
                 RecordedObservation.IdExchange,
                 RecordedObservation.Trip,
@@ -60,6 +62,9 @@ public sealed interface RecordedObservation
             implements RecordedObservation {
         public static final long MAX_AGE_MS = 1_000;
     }
+
+    /** The {@link LinkSample} sent at {@code sendNs} showed another active gateway of {@code station} than the previous one. */
+    record GatewayChange(String station, long sendNs) implements RecordedObservation {}
 
     /**
      * What {@code station} (null for all) sent from {@code startNs} on reached no replica before {@code delayMs} had

@@ -239,6 +239,8 @@ class RecordCheckerTest {
         "CACHED_REPLIES, 0.8, SECTION_CHANGE",
         "BATCHED_REPLIES, 0.1,",
         "BATCHED_REPLIES, 0.2, SECTION_CHANGE",
+        "SLOW_LINK, 0.321,",
+        "SLOW_LINK, 0.6, SECTION_CHANGE",
         "BUSY_POLLS, 0.1, SECTION_CHANGE"
     })
     void ignoresChatterOnlyIfNoReplyConfirmsAPosition(String behavior, double openSeconds, Promise expected)
@@ -250,6 +252,41 @@ class RecordCheckerTest {
         run.reportPosition(11.05 + openSeconds, "A.Q9", "INTERMEDIATE");
         run.decideClose(15, "DISPATCHED", "A.Q0", "p1");
         assertViolation(expected);
+    }
+
+    /** The permit is for A.Q9 or A.Q0. B.Q9 is at the far end of the line. */
+    @ParameterizedTest
+    @CsvSource({
+        "CLOSE, A.Q9, B.Q9, none, SECTION_CHANGE",
+        "CLOSE, A.Q9, B.Q9, B,",
+        "OPEN, A.Q0, A.Q9, none, SECTION_CHANGE",
+        "OPEN, A.Q0, A.Q9, A,"
+    })
+    void findsChangeAtAStationThatOnlySamplesProveFresh(
+            String action, String device, String changedDevice, String lateStation, Promise expected)
+            throws IOException {
+        run.reportPosition(0, "A.Q0", action.equals("OPEN") ? "CLOSED" : "OPEN");
+        run.sampleLinksAround(5, lateStation);
+        run.logAndAnswer(5, run.createDecision("PERMITTED", device, "p1").put("action", action));
+        run.reportPosition(6, changedDevice, "INTERMEDIATE");
+        run.reportPosition(6.001, changedDevice, "OPEN");
+        run.logAndAnswer(9, run.createDecision("DISPATCHED", device, "p1").put("action", action));
+        assertViolation(expected);
+    }
+
+    /** A cache may contradict A.Q9 at the issue and at the dispatch, but not in second 19. */
+    @Test
+    void findsChangeOfAPointThatWasKnownOnlyBetweenIssueAndDispatch() throws IOException {
+        run.setBehavior("A", "STATION_WIDE_CACHE");
+        for (double time : new double[] {9, 21}) {
+            run.reportPosition(time, "A.Q9", "INTERMEDIATE");
+            run.reportPosition(time + 0.02, "A.Q9", "OPEN");
+        }
+        run.decideClose(10, "PERMITTED", "A.Q0", "p1");
+        run.decideClose(24, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(null);
+        run.sampleLinksAround(19, "B");
+        assertViolation(Promise.SECTION_CHANGE);
     }
 
     @ParameterizedTest

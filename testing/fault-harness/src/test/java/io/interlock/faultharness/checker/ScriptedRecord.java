@@ -121,6 +121,19 @@ final class ScriptedRecord {
         addFieldEvent(time, "commandExecuted").put("permitId", operationId).put("device", device);
     }
 
+    /** Adds the acceptance of an opening at {@code time}, and its end after {@code durationSeconds}. */
+    void executeOpening(double time, double durationSeconds, String operationId, String device) {
+        acceptCommand(time, operationId);
+        addFieldEvent(time, "commandStarted")
+                .put("permitId", operationId)
+                .put("device", device)
+                .put("close", false);
+        reportPosition(time + durationSeconds, device, "OPEN");
+        addFieldEvent(time + durationSeconds + 0.001, "commandExecuted")
+                .put("permitId", operationId)
+                .put("device", device);
+    }
+
     /** Adds a movement to the service's record, with the next version. A null {@code permitId} makes it uncommanded. */
     void recordMovement(String device, String action, String permitId) {
         movements.addFirst(JsonFiles.createObject()

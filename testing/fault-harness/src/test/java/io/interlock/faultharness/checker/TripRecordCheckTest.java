@@ -34,6 +34,35 @@ class TripRecordCheckTest {
         run.assertViolation(directory, expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "p1, none,",
+        ", none, TRIP_RECORDS",
+        ", staleStation,",
+        ", gatewayChange,",
+        ", leaderChange,",
+        ", newConnection,",
+        ", slowBreaker,"
+    })
+    void findsCommandedOpeningRecordedAsTrip(String permitId, String disturbance, Promise expected) throws IOException {
+        run.closeAtStart("A.Q0");
+        for (int step = 30; step < 60; step++) {
+            run.sampleLinksAround(step * 0.8, step == 51 && disturbance.equals("staleStation") ? "A" : "B");
+        }
+        run.reportLeadership(1, 0, 41);
+        run.reportLeadership(disturbance.equals("leaderChange") ? 2 : 1, 41, 50);
+        switch (disturbance) {
+            case "gatewayChange" ->
+                run.addObservation(new RecordedObservation.GatewayChange("A", ScriptedRecord.toNanos(41)));
+            case "newConnection" -> run.answerFirstPoll(41, "A");
+            default -> {}
+        }
+        run.decideOpen(40, "DISPATCHED", "A.Q0", "p1");
+        run.executeOpening(40.1, disturbance.equals("slowBreaker") ? 0.3 : 0.05, "p1", "A.Q0");
+        run.recordMovement("A.Q0", "OPEN", permitId);
+        run.assertViolation(directory, expected);
+    }
+
     @Test
     void findsTripRecordedTwice() throws IOException {
         tripBreaker();
