@@ -114,6 +114,8 @@ class BoundarySourceTest extends ImportTestBase {
     @Test
     void rejectsUnconfirmedSharedGroundOfTieLine() {
         document.addLineNode("g")
+                .addSwitch("Disconnector", "Q9", false, "a2", "a3")
+                .addEquipment("EnergyConsumer", "E", "a3")
                 .addSwitch("Disconnector", "Q8", true, "a2", "g")
                 .addSwitch("Disconnector", "Q52", true, "a3", "g")
                 .addEquipment("Ground", "earth", "g");

@@ -117,6 +117,7 @@ class SwitchReleaseTest {
     void endsEveryReleaseAtTheRestoreOfAnEarlierFormatLevel(int formatLevel) {
         TestInterlock old =
                 new TestInterlock(interlock.getState().getModel().getDefinition(), RuleModes.DEFAULTS, formatLevel);
+        old.connectStations();
         old.changePoint("A0", PointValue.OPEN);
         old.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("A0"), false, null, "patrolled"));
 
