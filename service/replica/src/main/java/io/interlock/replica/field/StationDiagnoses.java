@@ -8,6 +8,7 @@ import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class StationDiagnoses {
     private final Map<String, Boolean> additionsByStation = new TreeMap<>();
 
     private final Map<String, ActiveSender> sendersByStation = new TreeMap<>();
+
+    /** By station and object, the connection that has most recently reported a new event. */
+    private final Map<String, Map<List<Object>, ActiveSender>> receiversByStation = new TreeMap<>();
 
     /** Stands for the source of the logged events: a connection that was active when the term started. */
     private final ActiveSender initialSender;
@@ -65,18 +69,22 @@ final class StationDiagnoses {
         }
     }
 
-    /** An outdated report only adds events of objects that have none, and its sender is told the result. */
+    /** An outdated report only adds events of objects that have had no later one, and its sender is told the result. */
     void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report) {
         String station = report.station();
         if (sequencer.getSpeculativeState().getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
             return;
         }
         boolean isOutdated = !acceptSender(sender.getGatewayId(), report);
+        if (!isOutdated) {
+            recordReceiver(sender.getGatewayId(), report);
+        }
         Map<List<Object>, ObjectEvent> eventsByObject = new LinkedHashMap<>();
         Stream.concat(
                         isOutdated ? eventsByStation.getOrDefault(station, List.of()).stream() : Stream.empty(),
-                        report.events().stream())
-                .forEach(event -> eventsByObject.putIfAbsent(List.of(event.point(), event.address()), event));
+                        report.events().stream()
+                                .filter(event -> !isOutdated || !isReplaced(event, sender.getGatewayId(), report)))
+                .forEach(event -> eventsByObject.putIfAbsent(createObjectKey(event), event));
         List<ObjectEvent> events = List.copyOf(eventsByObject.values());
         eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
         if (report.mustBeLogged() || !getLoggedEvents(station).isEmpty()) {
@@ -130,6 +138,37 @@ final class StationDiagnoses {
             sendersByStation.put(report.station(), new ActiveSender(gateway, report.activeAtLogTimeMs()));
         }
         return isAccepted;
+    }
+
+    /** Records the events of {@code report} that its single active connection has received, rather than adopted from the leader. */
+    private void recordReceiver(String gateway, GatewayToReplica.UnconfirmedEventReport report) {
+        Long activeAtLogTimeMs = report.activeAtLogTimeMs();
+        if (activeAtLogTimeMs == null) {
+            return;
+        }
+        Set<ObjectEvent> knownEvents = Set.copyOf(eventsByStation.getOrDefault(report.station(), List.of()));
+        Map<List<Object>, ActiveSender> receivers =
+                receiversByStation.computeIfAbsent(report.station(), station -> new HashMap<>());
+        for (ObjectEvent event : report.events()) {
+            if (!knownEvents.contains(event) && receivers.size() < MAX_LOGGED_EVENTS) {
+                receivers.put(createObjectKey(event), new ActiveSender(gateway, activeAtLogTimeMs));
+            }
+        }
+    }
+
+    /** Returns whether a later connection than that of {@code report} has received an event of the same object. */
+    private boolean isReplaced(ObjectEvent event, String gateway, GatewayToReplica.UnconfirmedEventReport report) {
+        ActiveSender receiver =
+                receiversByStation.getOrDefault(report.station(), Map.of()).get(createObjectKey(event));
+        Long activeAtLogTimeMs = report.activeAtLogTimeMs();
+        return receiver != null
+                && activeAtLogTimeMs != null
+                && !receiver.gateway().equals(gateway)
+                && receiver.activeAtLogTimeMs() > activeAtLogTimeMs;
+    }
+
+    private static List<Object> createObjectKey(ObjectEvent event) {
+        return List.of(event.point(), event.address());
     }
 
     private List<ObjectEvent> getLoggedEvents(String station) {
