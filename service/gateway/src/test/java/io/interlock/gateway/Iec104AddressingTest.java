@@ -19,6 +19,7 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.transport.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,6 +89,33 @@ class Iec104AddressingTest extends AbstractIec104Test {
                         STATION_A,
                         STATION_B.withSettings(Map.of("plaintext", true))))
                 .hasMessageContaining("differ in plaintext");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void modelUpdateRemovesAndAddsAStationOnTheOpenConnection(boolean sharesCommonAddress) {
+        station.setReply(AsduType.M_DP_NA_1, 7, DOUBLE_ON, 0);
+        dialStations(
+                HEADER + "A,A.Q0,double,5,1\nB,B.Q0,double," + (sharesCommonAddress ? "5,7" : "6,1"),
+                STATION_A,
+                STATION_B);
+        runUntil(() -> leader.isLinkUp("A") && leader.isLinkUp("B"));
+        int connectionCount = station.connectionCount;
+        Catalog original = leader.catalog;
+
+        leader.catalog = new Catalog("without B", List.of(FakeLeader.createStationPoints("A", 40)));
+        runForMs(300);
+        isSecondAddressSilent = true;
+        assertStaysFresh("A", 3000);
+        assertThat(leader.isLinkUp("B")).isFalse();
+
+        isSecondAddressSilent = false;
+        leader.catalog = original;
+        runForMs(1500);
+        assertStaysFresh("B", 10_000);
+        assertThat(leader.getValues("B.Q0")).endsWith(CLOSED);
+        assertThat(leader.getValues("A.Q0")).containsOnly(OPEN);
+        assertThat(station.connectionCount).isEqualTo(connectionCount);
     }
 
     @Test

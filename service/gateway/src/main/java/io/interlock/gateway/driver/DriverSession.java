@@ -135,7 +135,11 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     }
 
     protected final @Nullable ChangeStream getStream() {
-        return streamsByStation.get(getStation());
+        return findStream(getStation());
+    }
+
+    protected final @Nullable ChangeStream findStream(String station) {
+        return streamsByStation.get(station);
     }
 
     /** Replaces a station's stream with one that starts from {@code image}, after event {@code sequence}. */

@@ -40,7 +40,7 @@ final class DataTransfer {
     private final List<Poller> pollQueue = new ArrayList<>();
 
     private final List<OverflowSignal> overflowSignals = new ArrayList<>();
-    private final List<StationClockSetter> clockSetters = new ArrayList<>();
+    private final Map<String, StationClockSetter> clockSetters = new LinkedHashMap<>();
     private final RequestSender sender;
     private final Iec104Driver driver;
     private final EventLoop loop;
@@ -55,6 +55,7 @@ final class DataTransfer {
 
     private @Nullable Asdu waitingInterrogation;
     private long lastReplyActivityNs;
+    private boolean hasRelayedInterrogation;
     private long relayedSendTimeNs;
     private @Nullable Long latestAnsweredSendTimeNs;
 
@@ -100,8 +101,31 @@ final class DataTransfer {
                 .filter(point -> point.type() == PointType.OVERFLOW)
                 .forEach(point -> overflowSignals.add(new OverflowSignal(station, point)));
         if (settings.clockSyncIntervalSeconds() != null && !settings.isShadow()) {
-            clockSetters.add(new StationClockSetter(sender, configured, settings.clockSyncIntervalSeconds(), nowNs));
+            clockSetters.put(
+                    configured.getId(),
+                    new StationClockSetter(sender, configured, settings.clockSyncIntervalSeconds(), nowNs));
         }
+    }
+
+    boolean hasStation(String stationId) {
+        return stationsById.containsKey(stationId);
+    }
+
+    /** Ends the stream of {@code stationId}, if it has one, and leaves the other stations as they are. */
+    void removeStation(String stationId) {
+        StationReadings station = stationsById.remove(stationId);
+        if (station == null) {
+            return;
+        }
+        pollersByStation.remove(station);
+        for (MonitoredObject object : station.getObjects()) {
+            requireNonNull(pollersByCommonAddress.get(object.getCommonAddress()))
+                    .removeObject(object);
+        }
+        overflowSignals.removeIf(signal -> signal.station().equals(station));
+        clockSetters.remove(stationId);
+        station.getStream().endStream();
+        station.getMonitor().recordTransferEnd();
     }
 
     void submitCommand(FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames) {
@@ -138,6 +162,12 @@ final class DataTransfer {
         return relayedInterrogation != null && nowNs - lastReplyActivityNs < RELAYED_REPLY_TIMEOUT_NS;
     }
 
+    /** Returns true if the reply to an interrogation of another master could count for the first poll of a new poller. */
+    boolean mayReceiveUntrackedReply(long nowNs) {
+        return !openInterrogationCounts.isEmpty()
+                || (hasRelayedInterrogation && nowNs - relayedSendTimeNs < RELAYED_REPLY_TIMEOUT_NS);
+    }
+
     /** Records a read of another master. A station may take any common address that has no poll as a broadcast. */
     void recordRelayedRead(Asdu request) {
         Poller target = pollersByCommonAddress.get(request.commonAddress());
@@ -151,7 +181,7 @@ final class DataTransfer {
         commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));
         boolean isSelectOutstanding = commands.isSelectOutstanding();
         if (!isSelectOutstanding) {
-            clockSetters.forEach(setter -> setter.sendIfDue(nowNs));
+            clockSetters.values().forEach(setter -> setter.sendIfDue(nowNs));
         }
         for (Poller poller : pollersByCommonAddress.values()) {
             poller.advancePoll(nowNs);
@@ -205,6 +235,7 @@ final class DataTransfer {
         }
         relayedInterrogation = request;
         waitingInterrogation = null;
+        hasRelayedInterrogation = true;
         relayedSendTimeNs = nowNs;
         lastReplyActivityNs = nowNs;
         sender.sendAsdu(request);
@@ -282,7 +313,7 @@ final class DataTransfer {
         return switch (asdu.type()) {
             case C_IC_NA_1 -> acceptInterrogationResponse(asdu, nowNs);
             case C_RD_NA_1 -> poller != null && poller.acceptReadResponse(asdu, nowNs);
-            case C_CS_NA_1 -> clockSetters.stream().anyMatch(setter -> setter.acceptResponse(asdu));
+            case C_CS_NA_1 -> clockSetters.values().stream().anyMatch(setter -> setter.acceptResponse(asdu));
             case M_EI_NA_1 -> {
                 listStations(asdu.commonAddress()).forEach(this::discardReadings);
                 yield false;

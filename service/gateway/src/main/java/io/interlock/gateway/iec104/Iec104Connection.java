@@ -144,6 +144,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public void removeStation(String station) {
+        loop.execute(() -> runIfOpen(() -> transfer.removeStation(station)));
+    }
+
+    @Override
     public boolean isAwaitingCatalog() {
         return !cluster.hasCatalog();
     }
@@ -262,8 +267,14 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                 cluster.incarnation(),
                 true,
                 monitor.getStation().settings().getMaxCommandDelayMs());
+        // A station that returns to the model keeps its epoch, so its sequence numbers continue after a gap.
+        ChangeStream previous = findStream(header.station());
+        long minSequence = previous == null ? 0 : previous.getSequence() + 1;
         transfer.addStation(
-                new StationReadings(monitor, idleDetector, (sequence, image) -> startStream(header, sequence, image)),
+                new StationReadings(
+                        monitor,
+                        idleDetector,
+                        (sequence, image) -> startStream(header, Math.max(sequence, minSequence), image)),
                 nowNs);
     }
 
@@ -282,10 +293,22 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         if (latest.incarnation() != cluster.incarnation()) {
             throw new InvalidInputException("the cluster has a new incarnation, which needs a new epoch");
         }
+        if (monitors.stream().noneMatch(monitor -> isInModel(monitor, latest))) {
+            throw new InvalidInputException("a model update removed every station of this connection");
+        }
+        cluster = latest;
         for (StationMonitor monitor : monitors) {
-            if (isInModel(monitor, latest) != isInModel(monitor, cluster)) {
-                throw new InvalidInputException("a model update added or removed station '"
-                        + monitor.getStation().getId() + "'");
+            String station = monitor.getStation().getId();
+            if (!isInModel(monitor, latest)) {
+                transfer.removeStation(station);
+            } else if (link.isStarted() && !transfer.hasStation(station)) {
+                if (transfer.mayReceiveUntrackedReply(nowNs)) {
+                    throw new InvalidInputException(
+                            "a model update added station '" + station + "' during an interrogation of the SCADA");
+                }
+                // Its events were ignored meanwhile, so earlier ones are outdated.
+                monitor.discardEvents();
+                startStation(monitor, nowNs);
             }
         }
     }

@@ -83,6 +83,13 @@ final class Poller {
         objectsByAddress.put(object.getAddress(), object);
     }
 
+    /** Without objects, only the interrogations of other masters are sent. They are tracked in case objects are added. */
+    void removeObject(MonitoredObject object) {
+        objectsByAddress.remove(object.getAddress());
+        earlyValues.remove(object);
+        unterminatedReply.removeObject(object.getAddress());
+    }
+
     /** Ends a poll that waits for nothing more. Call it after each frame and timer. */
     void advancePoll(long nowNs) {
         if (phase == Phase.CONFIRMED && !settings.expectsInterrogationTermination()) {
@@ -101,7 +108,8 @@ final class Poller {
 
     /** Returns true if it has sent a poll. */
     boolean startPollIfDue(boolean isStationBusy, long nowNs) {
-        if (phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isStationBusy, nowNs)) {
+        boolean isNeeded = !objectsByAddress.isEmpty() || waitingRelayedRequest != null;
+        if (isNeeded && phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isStationBusy, nowNs)) {
             phase = Phase.REQUESTED;
             isBroadcast = false;
             sendRequest(nowNs);

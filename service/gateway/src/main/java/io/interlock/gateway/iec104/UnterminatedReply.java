@@ -48,6 +48,10 @@ final class UnterminatedReply {
         }
     }
 
+    void removeObject(int address) {
+        awaitedObjects.removeIf(key -> key.address() == address);
+    }
+
     /** Objects that an earlier reply has omitted are not awaited. */
     boolean isComplete(long silenceNs) {
         return silenceNs > SILENCE_TIMEOUT_NS || omissionCounts.keySet().containsAll(awaitedObjects);

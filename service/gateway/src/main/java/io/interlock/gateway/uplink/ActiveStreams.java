@@ -155,7 +155,7 @@ final class ActiveStreams {
             return;
         }
         setLinkState(stream, false);
-        stream.getSession().close("the station is no longer in the model");
+        stream.getSession().removeStation(stream.getHeader().station());
         convertedReportsByStation.remove(stream.getHeader().station());
     }
 
