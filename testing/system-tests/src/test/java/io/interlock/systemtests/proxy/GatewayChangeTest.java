@@ -8,14 +8,18 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command that is dispatched around a change of the active gateway is executed, and its result is logged. */
-class GatewayChangeTest extends AbstractOutstationTest {
+class GatewayChangeTest extends AbstractProxyTest {
     /** A host that loses power closes no connection, so the new leader still has a session of its gateway. */
     @ParameterizedTest
     @CsvSource({
@@ -90,6 +94,57 @@ class GatewayChangeTest extends AbstractOutstationTest {
 
         assertThat(getLink().activeGateway()).isNotEqualTo(active);
         assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(expectedState);
+    }
+
+    @Test
+    void issuedPermitSurvivesATakeoverByAGatewayThatMissedNothing() throws IOException {
+        outstation.evictsConnections = false;
+        startGateways("'singleActiveConnection': false");
+        runForMs(3_000);
+        String standby = getStandbyGateway();
+        Decision issued = (Decision)
+                submitRequest("alice", new Request.Command("issue", "SPARE", Action.CLOSE, false, null, false));
+        assertThat(issued.outcome()).isEqualTo(Outcome.PERMITTED);
+        gateways.get(getLink().activeGateway()).kill();
+        runForMs(1_000);
+        assertThat(getLink().activeGateway()).isEqualTo(standby);
+        Decision dispatch = (Decision) submitRequest("alice", new Request.Dispatch("dispatch", issued.permitId()));
+
+        KnownBugs.expectFailure(
+                "known bug 15", () -> assertThat(dispatch.reasons()).isEmpty());
+    }
+
+    /** The gateways hear nothing from the leader and close their connections, which the leader sees. */
+    @Test
+    void stationStaysKnownWhenOnlyTheConnectionsToTheLeaderClose() throws IOException {
+        outstation.evictsConnections = false;
+        startGateways("'singleActiveConnection': false");
+        runForMs(3_000);
+        long term = getState().getTerm();
+        int eventCount = log.listChanges(StationLink.class).size();
+        gateways.keySet().forEach(gateway -> world.block(group.getLeader().getId(), gateway));
+        runForMs(15_000);
+        assertThat(getState().getTerm()).isGreaterThan(term);
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        List<StationLink> events =
+                log.listChanges(StationLink.class).stream().skip(eventCount).toList();
+
+        KnownBugs.expectFailure(
+                "known bug 16",
+                () -> assertThat(events).noneMatch(link -> link.status() == StationLink.Status.UNREACHABLE));
+    }
+
+    @Test
+    void gatewayThatIsCutOffFromTheReplicasReleasesTheScada() throws IOException {
+        outstation.evictsConnections = false;
+        startProxy("");
+        String active = getLink().activeGateway();
+        String standby = getStandbyGateway();
+        group.getReplicas().forEach(replica -> world.partition(active, replica.getId()));
+        runForMs(20_000);
+        assertThat(getLink().activeGateway()).isEqualTo(standby);
+
+        KnownBugs.expectFailure("known bug 25", () -> assertThat(scada.isClosed).isTrue());
     }
 
     private Decision dispatchCommand(Action action) {
