@@ -11,7 +11,9 @@
 
 **Cost.** More permits are preempted: 25 of 3,090 dispatches instead of 13 of 2,759, in one restoration run each ([command](bug-known-2-overtaken-close.md)).
 
-**Not covered.** Overlapping dispatched commands can still form a chain, and an issued permit still reserves its own device.
+**Not covered.** Overlapping dispatched commands can still form a chain, and an issued permit still reserves its own device. The
+specification requires both refusals. Only a reservation by the refused opening would bound the chain. It would refuse safe commands, and
+`RefusalDecider` assumes that a refusal changes no state, so it was not built.
 
 **Tests.** `OpeningTest.preemptsAnIssuedPermitThatItEndangers`. `EvaluatorPropertyTest` now rejects any refusal of an opening for a conflict with an issued permit, and `PhysicalHistoryTest` passes.
 

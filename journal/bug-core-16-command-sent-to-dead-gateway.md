@@ -1,0 +1,22 @@
+# core-16 (= field-21): Commands were dispatched to a gateway that had died with the leader
+
+**Found by** the model-run tests of the core and of the field path.
+
+**Symptom.** For about 0.8 s after the loss of a site, openings at IEC 104 stations were DISPATCHED without a note, never sent, and ended IN_DOUBT.
+
+**Cause.** A new leader inherits the logged active gateway and epoch, and bound commands to them without having heard from that gateway.
+
+**Fix.** `CommandGate` holds each opening and each dispatch until the active gateway has answered the new leader. It logs the loss of that
+station's link at once if the gateway has no session, and after 200 ms if it stays silent while another linked gateway answers. The
+command then waits up to 150 ms for the takeover, and is otherwise `UNDELIVERABLE`.
+
+**First attempt.** It covered only openings, and only a gateway without a session. A host that loses power leaves its session open.
+
+**Cost.** Those waits, only in a new term. A gateway that is merely slow loses a commanded station to the other one.
+
+**Not covered.** Under a surviving leader, a gateway that turns silent gets commands until the leader follows the other one.
+
+**Tests.** `OpeningDeliveryTest.opensAfterTheLeaderAndTheActiveGatewayCrash`, and
+`GatewayChangeTest.bindsNoCommandToAGatewayThatFailedWithTheLeader`, whose six cases failed on the first attempt.
+
+**Rerun.** `opening_lost_with_leader_and_gateway.py` and its control held (0 of 10 lost). `opening_sent_to_lost_site.py` held on the first attempt's build.
