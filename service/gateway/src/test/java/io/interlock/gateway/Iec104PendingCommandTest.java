@@ -10,6 +10,7 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +112,23 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         };
         deliverCommand("A.Q0", Action.CLOSE);
         assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "150, true", "300, false"})
+    void explainsTravelThatStartsDirectlyBeforeTheConfirmation(long confirmationDelayMs, boolean isExplained) {
+        station.commandHandler = command -> {
+            if (command.objects().getFirst().isSelect()) {
+                station.confirmRequest(command);
+            } else {
+                station.interrogationHandler = request -> {};
+                station.sendEvent(AsduType.M_DP_TB_1, 1, InformationObject.DOUBLE_INTERMEDIATE);
+                station.sendAsduLater(command.createReply(Cause.ACTIVATION_CONFIRMATION, false), confirmationDelayMs);
+            }
+        };
+        deliverCommand("A.Q0", Action.CLOSE);
+        runForMs(400);
+        assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(isExplained);
     }
 
     @Test

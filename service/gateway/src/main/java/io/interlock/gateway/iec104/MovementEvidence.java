@@ -3,6 +3,7 @@ package io.interlock.gateway.iec104;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one command causes the next movement of its switch to the target position. The station must have
@@ -11,6 +12,9 @@ import java.util.function.BooleanSupplier;
 final class MovementEvidence {
     /** How long after the acceptance the event of a breaker's movement is expected. */
     private static final long MAX_EVENT_DELAY_MS = 2_000;
+
+    /** How long the event of a breaker's travel may precede the confirmation of the execute that started it. */
+    private static final long MAX_CONFIRMATION_DELAY_MS = 200;
 
     private final StationReadings station;
     private final String device;
@@ -29,6 +33,9 @@ final class MovementEvidence {
     private boolean maySelectOperate;
 
     private boolean isTerminated;
+
+    /** When the switch first left its original position while the command explained its movement. */
+    private @Nullable Long departureMs;
 
     /** Call it before the first frame of {@code command} is sent. */
     MovementEvidence(FieldCommand command, StationReadings station, long nowMs) {
@@ -64,8 +71,12 @@ final class MovementEvidence {
     /** {@code isFirstResponse} is false if a poll or a termination has already shown that the station accepted it. */
     void recordExecuteConfirmation(boolean isFirstResponse, long nowMs) {
         maySelectOperate = false;
-        if (isFirstResponse) {
-            // A switch that has left its position before the confirmation may have tripped.
+        boolean hasJustStartedTravel = departureMs != null
+                && nowMs - departureMs <= MAX_CONFIRMATION_DELAY_MS
+                && !hasReportedTarget.getAsBoolean()
+                && !hasPublishedTarget;
+        if (isFirstResponse && !hasJustStartedTravel) {
+            // A switch that has left its position earlier may have tripped.
             evaluatePosition(nowMs);
         }
     }
@@ -87,8 +98,11 @@ final class MovementEvidence {
         hasPublishedTarget |= rawValue == targetPosition;
     }
 
-    /** Returns true if an event has just proved that the command moves the switch. */
+    /** Call it after each frame. Returns true if an event has just proved that the command moves the switch. */
     boolean evaluateEvents(long nowMs) {
+        if (explainsMovement && departureMs == null && !isInOriginalPosition()) {
+            departureMs = nowMs;
+        }
         if (nowMs > eventDeadlineMs || hasPublishedTarget || !station.hasLatestValue(device, targetPosition)) {
             return false;
         }
