@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
@@ -58,6 +59,13 @@ record AppliedStation(InterlockState state, String station) {
                 ? null
                 : state.getSupervision().findKnownValue(point, state.getTables());
         return known == null ? null : PointValue.valueOf(known.name()).findPosition();
+    }
+
+    boolean isReleased(String device) {
+        int point = findPoint(device);
+        OpenSwitch open =
+                point != IdIndex.ABSENT && state.getModel().isSwitch(point) ? state.findOpenSwitch(point) : null;
+        return open != null && open.releasedBy() != null;
     }
 
     /** Returns {@link IdIndex#ABSENT} unless the current model gives the point to this station. */

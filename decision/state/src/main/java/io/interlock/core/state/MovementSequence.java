@@ -65,7 +65,10 @@ final class MovementSequence {
 
     /** As {@link #addPosition}, for an event that the station may have queued before {@code stream} restarted. */
     boolean addBacklogPosition(PrivateStream stream, Position position, long logTimeMs) {
-        if (initialMovementMs > stream.getBacklogStartMs() && isInitialMovementRecent(logTimeMs)) {
+        // The start of a backlog from an earlier term is unknown, and a trip had better be recorded twice than lost.
+        if (stream.hasRestarted()
+                && initialMovementMs > stream.getBacklogStartMs()
+                && isInitialMovementRecent(logTimeMs)) {
             return false;
         }
         Cursor cursor = getCursor(stream);

@@ -28,6 +28,7 @@ final class PrivateStream {
     private long contiguousSinceMs = Long.MAX_VALUE;
     private long backlogStartMs = Long.MIN_VALUE;
     private long restartMs = Long.MIN_VALUE;
+    private long discardedCloseMs = Long.MIN_VALUE;
     private long lastLinkedMs;
     private boolean isRestarting;
 
@@ -116,6 +117,23 @@ final class PrivateStream {
     /** Returns the time from which this leader has read every change of the stream, or {@link Long#MAX_VALUE}. */
     long getContiguousSinceMs() {
         return contiguousSinceMs;
+    }
+
+    /** Returns true if this leader has read a snapshot after a gap. */
+    boolean hasRestarted() {
+        return restartMs != Long.MIN_VALUE;
+    }
+
+    /** Records that a close of a released switch was taken for a repetition, although it may be a new movement. */
+    void markCloseDiscarded(long logTimeMs) {
+        discardedCloseMs = logTimeMs;
+    }
+
+    /** Returns the time of the last {@link #markCloseDiscarded} since the previous call, or {@link Long#MIN_VALUE}. */
+    long takeDiscardedCloseMs() {
+        long timeMs = discardedCloseMs;
+        discardedCloseMs = Long.MIN_VALUE;
+        return timeMs;
     }
 
     /** Returns when the snapshot after the last gap arrived. */

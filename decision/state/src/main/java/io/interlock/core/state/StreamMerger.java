@@ -75,6 +75,10 @@ final class StreamMerger {
                 MovementSequence movements = movementsBySwitch.get(change.point());
                 if (isUnlogged && movements != null) {
                     movements.markPassed(stream);
+                } else if (!isUnlogged
+                        && change.backlogPosition() == Position.CLOSED
+                        && station.isReleased(change.point())) {
+                    stream.markCloseDiscarded(logTimeMs);
                 }
                 addPosition(stream, change.point(), change.value().findPosition(), false, logTimeMs);
             }
@@ -109,6 +113,13 @@ final class StreamMerger {
             loggedChangeTimesMs.put(change.point(), logTimeMs);
             unloggedChangeTimesMs.remove(change.point());
         }
+    }
+
+    /** Returns true, once, if a release may have outlived a close that {@code gateway} reported and no logged watermark disproves. */
+    boolean takeDiscardedClose(String gateway) {
+        long discardedMs = getStream(gateway).takeDiscardedCloseMs();
+        Watermark applied = station.getAppliedStream().watermark();
+        return discardedMs != Long.MIN_VALUE && (applied == null || applied.logTimeMs() <= discardedMs);
     }
 
     /** Returns true if {@code gateway} has reported every change since the last logged watermark. */

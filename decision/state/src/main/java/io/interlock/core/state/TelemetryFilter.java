@@ -154,7 +154,7 @@ final class TelemetryFilter {
         StreamMerger merger = progress.getMerger(report.station());
         StationReport accepted = acceptReport(station, stream, merger.addReport(gateway, report, logTimeMs));
         if (accepted != null) {
-            if (hasGap && !merger.coversGap(gateway)) {
+            if (merger.takeDiscardedClose(gateway) || (hasGap && !merger.coversGap(gateway))) {
                 stationsWithGap.add(report.station());
             }
             merger.markLogged(gateway, accepted, hasGap, logTimeMs);

@@ -23,6 +23,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The IEC 104 station A has the closed breakers B0 and B1 on one busbar. The leader follows g1 at first. */
@@ -66,6 +67,14 @@ class StreamMergerTest {
                     isBacklog ? null : Position.OPEN,
                     isBacklog ? Position.OPEN : null));
             changes.add(new PointChange(++sequence, "B1", PointValue.CLOSED));
+            return this;
+        }
+
+        /** Adds a close of the open breaker and a trip, which no poll sees, to the backlog. */
+        Gateway addBacklogCloseAndTrip() {
+            changes.add(new PointChange(++sequence, "B1", PointValue.UNCONFIRMED));
+            changes.add(new PointChange(++sequence, "B1", PointValue.UNCONFIRMED, null, Position.CLOSED));
+            changes.add(new PointChange(++sequence, "B1", PointValue.OPEN));
             return this;
         }
 
@@ -256,6 +265,47 @@ class StreamMergerTest {
         first.takeOver();
         assertThat(interlock.getState().findOpenSwitch(getBreakerIndex()).isUnreleasedTrip())
                 .isTrue();
+    }
+
+    @Test
+    void recordsATripInABacklogThatBeganInAnEarlierTerm() {
+        first.addMovement(PointValue.OPEN).sendChanges();
+        pollStation(3_000, first, second);
+        releaseBreaker();
+        interlock.startTerm(0);
+        pollStation(5_000, first, second);
+        first.addBacklogCloseAndTrip().sendChanges();
+        assertThat(listMovements()).containsExactly(Action.OPEN, Action.CLOSE, Action.OPEN);
+        assertThat(hasUnreleasedTrip()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"followed, true", "standbyBeforeTakeover, true", "standby, false"})
+    void endsAReleaseIfARepeatedTripMayBeANewOne(String reporter, boolean endsRelease) {
+        first.value = PointValue.OPEN;
+        second.value = PointValue.OPEN;
+        first.restartStream();
+        second.restartStream();
+        pollStation(10_000, first, second);
+        releaseBreaker();
+        (reporter.equals("followed") ? first : second).addBacklogCloseAndTrip().sendChanges();
+        if (reporter.equals("standby")) {
+            pollStation(3_000, first, second);
+        }
+        if (!reporter.equals("followed")) {
+            second.takeOver();
+        }
+        assertThat(listMovements()).containsExactly(Action.OPEN);
+        assertThat(hasUnreleasedTrip()).isEqualTo(endsRelease);
+    }
+
+    private void releaseBreaker() {
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("B1"), false, null, "patrolled"));
+        assertThat(hasUnreleasedTrip()).isFalse();
+    }
+
+    private boolean hasUnreleasedTrip() {
+        return interlock.getState().findOpenSwitch(getBreakerIndex()).isUnreleasedTrip();
     }
 
     private void switchOffAndOn(Gateway... gateways) {

@@ -1,0 +1,16 @@
+# core-41, core-42: a close and trip were lost in the first minute of an IEC 104 connection
+
+**Found.** By the second model-run test of the core. After a leader change (core-41) or a link outage with a trip (core-42), a close onto the fault and its trip left
+no movement. The release survived, and an order closed again.
+
+**Cause.** On a connection that is never idle, the gateway marks all events of the first 60 s as a possible backlog. A new leader did not know when that
+backlog began, and took every such position for a repetition. The same leader matched them with the trip of the outage, which the RTU never repeated.
+
+**Fix.**
+
+- A leader that has not seen the start of a backlog records its movements.
+- If a close of a released switch is still taken for a repetition, the station's releases end.
+
+**Cost.** A leader change during a real backlog can record a trip twice. A repeated close can end releases needlessly.
+
+**Tests.** `StreamMergerTest.recordsATripInABacklogThatBeganInAnEarlierTerm` and `endsAReleaseIfARepeatedTripMayBeANewOne`.
