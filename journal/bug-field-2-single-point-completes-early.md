@@ -7,10 +7,9 @@
 **Fix.** Such a command stays pending for its operating time. ACTTERM ends it only for a breaker, because the station has only the
 same contact. `orders run` waits while the completed step blocks the next one.
 
-**Cost.** Dependent commands are refused for 30 s after such a command to a motor drive. `schedule run` and the console stop at
-that refusal.
+**Cost.** Dependent commands are refused for 30 s after such a command to a motor drive. Runs of orders and schedules
+[wait for that](bug-api-42-run-stops-at-own-drive.md).
 
-**Test.** `Iec104PendingCommandTest.keepsACommandToASinglePointPendingForTheOperatingTime`. The wait of `orders run` has no
-automated test.
+**Test.** `Iec104PendingCommandTest.keepsACommandToASinglePointPendingForTheOperatingTime`. `SinglePointStepsTest` covers the wait.
 
 **Rerun.** field-2 held. On a real cluster, `orders run` opened a `single` disconnector and closed its earthing switch in 34 s.

@@ -4,10 +4,10 @@ import { encodePath, getResource, getUser, submitRequest } from "./api.js";
 import { createActions, findAdministratorObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
 import { openApprovalDialog } from "./change-review.js";
-import { describeAction } from "./change-texts.js";
+import { createChangeResult, describeAction } from "./change-texts.js";
 import { createCountdown } from "./countdown.js";
 import { createConfirmedButton } from "./dialog.js";
-import { createBadge, createButton, createTabs, formatTime } from "./dom.js";
+import { createButton, createTabs, formatTime } from "./dom.js";
 import { createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
 import { createRuleTable } from "./rule-table.js";
 import { createTokenTable } from "./token-table.js";
@@ -39,7 +39,7 @@ function createChangeTables() {
   const historyColumns = {
     Time: (change) => formatTime(change.wallTimeMs),
     ...CHANGE_COLUMNS,
-    Result: (change) => [createBadge(change.state), change.decidedBy && ` by ${change.decidedBy}`],
+    Result: createChangeResult,
   };
   const listChanges = (page) => page.changes.map(({ change, wallTimeMs }) => ({ ...change, wallTimeMs }));
   return [

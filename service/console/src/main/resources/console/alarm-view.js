@@ -55,6 +55,13 @@ export function createAlarmTime({ raisedAtWallTimeMs, firstRaisedAtWallTimeMs })
   ];
 }
 
+/** The message describes the latest occurrence, whose equipment may have returned before the rest. */
+export function formatAlarmMessage({ state, message, points, returnedIds }) {
+  return state === "ACTIVE" && points.length > 0 && returnedIds.length > 0
+    ? `Still active for ${points.join(", ")}. Latest occurrence: ${message}`
+    : message;
+}
+
 export function createAlarmSubjects({ code, station, points, elements, returnedIds, circuits }) {
   const describeCircuit = (id) => (Object.hasOwn(circuits, id) ? ` (${circuits[id]})` : "");
   const createSubject = (id) =>

@@ -6,6 +6,7 @@ import {
   createAlarmState,
   createAlarmSubjects,
   createAlarmTime,
+  formatAlarmMessage,
   isAlarmListed,
 } from "./alarm-view.js";
 import { encodePath, getResource, getUser, submitRequest } from "./api.js";
@@ -93,7 +94,7 @@ const ALARM_COLUMNS = {
   State: createAlarmState,
   Station: (alarm) => alarm.station && STATION_COLUMN.Station(alarm),
   Equipment: createAlarmSubjects,
-  Message: (alarm) => createElement("p", { class: "message" }, alarm.message),
+  Message: (alarm) => createElement("p", { class: "message" }, formatAlarmMessage(alarm)),
   "": createAlarmActions,
 };
 

@@ -1,6 +1,6 @@
 // Describes a proposed change completely, so that the second administrator knows what they approve.
 
-import { formatConstant } from "./dom.js";
+import { createBadge, formatConstant } from "./dom.js";
 
 function describeUser({ name, roles, allStations, stations, disabled }) {
   const roleNames = roles.map(formatConstant).join(", ");
@@ -25,6 +25,20 @@ const FORMATTERS_BY_TYPE = {
   removeTagOwner: ({ tagId, owner }) => `Remove ${owner} from tag ${tagId}`,
   activateModel: ({ modelHash, replacedModelHash }) => `Replace model ${replacedModelHash} with ${modelHash}`,
 };
+
+const EXPIRY_TEXTS = {
+  TIMEOUT: "because nobody approved it in time",
+  UNKNOWN_ELAPSED_TIME: "because the elapsed time became unknown, as after a restart of all replicas",
+  RESTORE: "because the cluster was restored",
+};
+
+export function createChangeResult({ state, proposedBy, decidedBy, expiryCause }) {
+  return [
+    createBadge(state === "REJECTED" && decidedBy === proposedBy ? "WITHDRAWN" : state),
+    decidedBy && ` by ${decidedBy}`,
+    expiryCause && ` ${EXPIRY_TEXTS[expiryCause]}`,
+  ];
+}
 
 export function describeAction(action) {
   return FORMATTERS_BY_TYPE[action.type](action);

@@ -45,6 +45,8 @@ export class CommandFlow {
   isRepeatable = false;
   override = null;
   remedy = null;
+  /** Whether a command awaits its reply. A preview could then be refused because that command has succeeded. */
+  isSending = false;
   #isRefreshing = false;
   #pollTimeMs = -Infinity;
   /** When the remedy is loaded again. It is infinite while none is requested, and during a request. */
@@ -89,6 +91,17 @@ export class CommandFlow {
     this.onChange();
   }
 
+  /** Returns whether the drive of a COMPLETED command may still be moving, and refuses this command meanwhile. */
+  async isBlockedByCompletedCommand() {
+    const { reasons } = await postQuery("/v1/what-if", this.#getOperation());
+    const permits = await Promise.all(
+      reasons
+        .filter(({ conflict }) => conflict)
+        .map(({ conflict }) => getResource(encodePath`/v1/permits/${conflict.permitId}`)),
+    );
+    return permits.some(({ state }) => state === "COMPLETED");
+  }
+
   /** Returns whether a cause of the refusal in `decision` has ended since. */
   isRefusalOutdated() {
     const causeKeys = this.preview?.reasons.map(formatCauseKey);
@@ -111,7 +124,7 @@ export class CommandFlow {
     const isDue = performance.now() - this.#pollTimeMs >= POLL_INTERVAL_MS;
     this.#pollTimeMs = isDue ? performance.now() : this.#pollTimeMs;
     const loaders = [
-      isDue && !isOutstanding(this.permit) && this.#loadPreview,
+      isDue && !this.isSending && !isOutstanding(this.permit) && this.#loadPreview,
       isDue && !isOutstanding(this.permit) && this.#findOwnPermit,
       isOutstanding(this.permit) && this.#loadPermit,
       (isOpenOverride(this.override) || (isDue && !this.permit)) && this.#loadOverride,
@@ -137,7 +150,9 @@ export class CommandFlow {
   async #submitForDecision(path, request, isObsolete) {
     const reportResult = registerCommand(this.command);
     const reportRefusal = (detail) => reportResult(this.isVisible() ? null : { state: "REFUSED", detail });
+    this.applyReply({ isSending: true });
     const decision = await submitRequest("POST", path, request, isObsolete).catch((error) => {
+      this.applyReply({ isSending: false });
       if (isOutcomeUnknown(error)) {
         reportResult({ state: "UNKNOWN" });
       } else {
@@ -145,7 +160,7 @@ export class CommandFlow {
       }
       throw error;
     });
-    this.applyReply({ decision, permit: decision.permit, isRepeatable: false, remedy: null });
+    this.applyReply({ decision, permit: decision.permit, isRepeatable: false, isSending: false, remedy: null });
     if (decision.outcome === "REFUSED") {
       reportRefusal(decision.reasons[0].message);
       this.#reloadRemedy();

@@ -49,6 +49,9 @@ function createOverrideStage(flow, obstacle) {
 
 function createPreview(flow) {
   const { preview, previewError } = flow;
+  if (flow.isSending) {
+    return createElement("p", { class: "muted" }, "Awaiting the reply…");
+  }
   if (!preview) {
     return createElement("p", { class: "muted" }, previewError ?? "Checking…");
   }

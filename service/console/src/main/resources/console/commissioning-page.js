@@ -83,9 +83,11 @@ function createStationView(parameters, onVerification) {
     const { records } = await getResource(
       encodePath`/v1/journal?kinds=ADMINISTRATION&event=ATTESTED&station=${station}`,
     );
+    const { points } = await getResource(encodePath`/v1/commissioning/${station}`);
+    const signers = new Set(points.filter(({ id }) => !point || id === point).flatMap(({ signedBy }) => signedBy));
     const signatures = records
-      .filter(({ devices }) => !point || devices.every((device) => device === point))
-      .map(({ user, text }) => ({ user, justification: text }));
+      .filter(({ devices }) => !point || devices.length === 0 || devices.includes(point))
+      .map(({ user, text }) => ({ user: signers.has(user) ? user : `${user} (void)`, justification: text }));
     const fields = [
       createElement("p", {}, "You attest that the addresses belong to this equipment. Two operators must sign."),
       createLongList(createSignatures(signatures)),
@@ -132,7 +134,9 @@ function createStationView(parameters, onVerification) {
         " ",
         point.suspected && createBadge("SUSPECTED"),
       ],
-      "Signed by": ({ verified, signedBy }) => signedBy.join(", ") || (verified && "a relayed command"),
+      "Signed by": ({ verified, signedBy, voidSignedBy = [] }) =>
+        [...signedBy, ...voidSignedBy.map((user) => `${user} (void: no authority any more)`)].join(", ") ||
+        (verified && "a relayed command"),
       "": ({ id, verified, obstacle }) =>
         !verified && createVerifyAction("Verify", id, encodePath`/v1/points/${id}/verify`, obstacle),
     },

@@ -3,7 +3,7 @@
 // its cause.
 
 import { hasAuthority } from "./authority.js";
-import { describeAction } from "./change-texts.js";
+import { createChangeResult, describeAction } from "./change-texts.js";
 import { createBadge, createButton, createElement, createStationLink, formatTime, updateChildren } from "./dom.js";
 import { followInbox } from "./inbox.js";
 import { loadNotices, saveNotices } from "./notice-store.js";
@@ -58,11 +58,7 @@ function describeResource(resource, user) {
     return (
       proposedBy === user.name &&
       decidedBy !== user.name &&
-      state !== "PROPOSED" && [
-        `Your proposal "${describeAction(action)}" `,
-        createBadge(state),
-        decidedBy && ` by ${decidedBy}`,
-      ]
+      state !== "PROPOSED" && [`Your proposal "${describeAction(action)}" `, createChangeResult(resource)]
     );
   }
   if (type === "order") {

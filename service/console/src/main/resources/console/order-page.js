@@ -86,7 +86,10 @@ function createHeading(order) {
       { class: "heading" },
       createElement("h1", {}, order.title),
       createBadge(isStoppedOrder(order) ? "STOPPED" : order.state),
-      createProgress(order.completedStepCount, order.stepCount),
+      createProgress(
+        Math.max(order.completedStepCount, order.steps.filter((step) => step.completion).length),
+        order.stepCount,
+      ),
     ),
     createElement("p", { class: "muted" }, facts.filter(Boolean).join(" · ")),
     order.stopReason && createElement("p", { class: "reason stop-reason" }, order.stopReason),
@@ -212,8 +215,9 @@ export function createOrderPage(orderId) {
             createElement(
               "p",
               { class: "under-way" },
-              `Step ${check.permit.orderStep.number} is under way: `,
-              createBadge(check.permit.state),
+              check.permit.state === "COMPLETED"
+                ? `The drive of step ${check.permit.orderStep.number} may still be moving. Steps that depend on it must wait.`
+                : [`Step ${check.permit.orderStep.number} is under way: `, createBadge(check.permit.state)],
             ),
           createAuthorityWarning(check.unauthorizedSteps),
           createPlanNotes("Side effects", check.sideEffects ?? []),

@@ -10,6 +10,9 @@ import { isStateCurrent } from "./stream.js";
 const CHECK_INTERVAL_MS = 1500;
 const MAX_CHECK_DELAY_MS = 3000;
 
+/** Exceeds the operating time of a motor drive and two polls. */
+const MAX_DRIVE_WAIT_MS = 40_000;
+
 export function isActiveOrder(order) {
   return !["COMPLETED", "CANCELLED"].includes(order.state);
 }
@@ -35,6 +38,7 @@ export class OrderRun {
   isOutdated = false;
   isPageOpen = true;
   #loadStartTimeMs = Infinity;
+  #driveWaitEndTimeMs = null;
   #stationByDevice = new Map();
   #poller = createPoller(() => this.#reloadOrder(), CHECK_INTERVAL_MS);
 
@@ -102,6 +106,7 @@ export class OrderRun {
       throw new Error("The run was not started, because the console has no current data.");
     }
     this.isAutomatic = true;
+    this.#driveWaitEndTimeMs = null;
     this.stopReason = null;
     if (this.#hasStepFailed()) {
       this.flow.applyReply({ decision: null, permit: null });
@@ -219,6 +224,18 @@ export class OrderRun {
     } else if (this.error || (!flow?.permit && this.findAutomaticObstacle())) {
       this.stopRunning(this.findAutomaticObstacle());
     } else if (flow && !flow.decision) {
+      await this.#dispatchStep(flow);
+    }
+  }
+
+  /** Leaves the step to a later check while the drive of an earlier one blocks it. */
+  async #dispatchStep(flow) {
+    this.#driveWaitEndTimeMs ??= performance.now() + MAX_DRIVE_WAIT_MS;
+    const mustWait =
+      this.check.permit && performance.now() < this.#driveWaitEndTimeMs && (await flow.isBlockedByCompletedCommand());
+    // The run may have been stopped during that request.
+    if (!mustWait && this.isAutomatic) {
+      this.#driveWaitEndTimeMs = null;
       await flow.requestPermit(true);
     }
   }

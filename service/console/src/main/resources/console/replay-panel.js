@@ -1,6 +1,6 @@
 // The side panel of the replay. It has no button that changes anything.
 
-import { compareAlarms, createAlarmSubjects } from "./alarm-view.js";
+import { compareAlarms, createAlarmSubjects, formatAlarmMessage } from "./alarm-view.js";
 import {
   createBadge,
   createButton,
@@ -43,7 +43,7 @@ function createAlarmItem(alarm) {
     alarm.station && createStationLink(getStationName(alarm.station), alarm.station),
     ` ${alarm.state === "ACTIVE" ? "active" : "returned"}, `,
     alarm.acknowledgedBy ? `acknowledged by ${alarm.acknowledgedBy}` : "unacknowledged",
-    createElement("p", {}, alarm.message),
+    createElement("p", {}, formatAlarmMessage(alarm)),
     createAlarmSubjects(alarm),
   ];
 }

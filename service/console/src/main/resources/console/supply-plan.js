@@ -6,6 +6,7 @@ import { openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, createLongList, formatConstant, setChildren } from "./dom.js";
 import { createLoadLinks, resolveElement } from "./element-names.js";
 import { createLiveTable } from "./live-table.js";
+import { createPrecondition } from "./order-actions.js";
 import { isActiveOrder } from "./order-run.js";
 import {
   createFigures,
@@ -47,28 +48,27 @@ function createTable(title, columns, rows, actions) {
 
 /** Each order follows those that it waits for, so an interruption leaves a valid part. A retry continues after it. */
 function createStoreButton(orders, knownDuplicates) {
-  let knownIds = new Set(knownDuplicates.map((order) => order.id));
   const requestIdPrefix = crypto.randomUUID();
   const idByNumber = new Map();
   const progress = createElement("p");
   async function storeOrders({ requireApproval }) {
-    const duplicates = listDuplicates(orders.slice(idByNumber.size), await getResource("/v1/orders"));
-    if (duplicates.some((order) => !knownIds.has(order.id))) {
-      knownIds = new Set(duplicates.map((order) => order.id));
-      throw new Error(
-        `This plan now repeats the titles of ${formatCount(duplicates.length, "active order")}. Run or cancel them first, or confirm again to store it anyway.`,
-      );
-    }
     for (const { number, title, steps, waitsFor } of orders.slice(idByNumber.size)) {
       if (!progress.isConnected) {
         return;
       }
+      const duplicates = [...knownDuplicates, ...orders.slice(0, idByNumber.size)].filter(
+        (order) => order.title === title,
+      );
       const stored = await postQuery("/v1/orders", {
         requestId: `${requestIdPrefix}-${number}`,
         title,
         steps,
         requireApproval: Boolean(requireApproval),
         waitsFor: waitsFor.map((other) => idByNumber.get(other)),
+        ...createPrecondition({ maxDuplicateCount: duplicates.length }),
+      }).catch((error) => {
+        error.message += error.status === 409 ? ". Plan again to see the present state." : "";
+        throw error;
       });
       idByNumber.set(number, stored.id);
       setChildren(progress, "Stored ", createProgress(idByNumber.size, orders.length));

@@ -24,9 +24,14 @@ public enum DecisionExport {
         }
 
         @Override
-        String formatDecision(Decision decision, @Nullable String permitState, String hash) {
+        String formatDecision(Decision decision, @Nullable Permit permit, String hash) {
             ObjectNode line = Json.getMapper().valueToTree(decision);
-            return line.put("permitState", permitState).put("hash", hash) + "\n";
+            return line.put(
+                                    "permitState",
+                                    permit == null ? null : permit.state().name())
+                            .put("hash", hash)
+                            .put("permitDetail", permit == null ? null : permit.detail())
+                    + "\n";
         }
     },
     CSV {
@@ -49,11 +54,13 @@ public enum DecisionExport {
                             "reasonCodes",
                             "reasons",
                             "notes",
-                            "hash");
+                            "hash",
+                            "basis",
+                            "permitDetail");
         }
 
         @Override
-        String formatDecision(Decision decision, @Nullable String permitState, String hash) {
+        String formatDecision(Decision decision, @Nullable Permit permit, String hash) {
             return CsvRows.formatRow(
                     decision.decisionId(),
                     Instant.ofEpochMilli(decision.wallTimeMs()),
@@ -65,19 +72,21 @@ public enum DecisionExport {
                     decision.action().formatCommand(decision.synchronize()),
                     decision.outcome(),
                     decision.permitId(),
-                    permitState,
+                    permit == null ? null : permit.state(),
                     decision.reasons().stream()
                             .map(reason -> reason.code().name())
                             .collect(Collectors.joining(" ")),
                     decision.reasons().stream().map(Reason::message).collect(Collectors.joining(" ")),
                     String.join(" ", decision.notes()),
-                    hash);
+                    hash,
+                    decision.basis() == null ? null : decision.basis().summary(),
+                    permit == null ? null : permit.detail());
         }
     };
 
     abstract String formatHeader();
 
-    abstract String formatDecision(Decision decision, @Nullable String permitState, String hash);
+    abstract String formatDecision(Decision decision, @Nullable Permit permit, String hash);
 
     /** Writes every page of {@code query} to {@code output}, holding one page in memory. */
     public void writeDecisions(Archive archive, DecisionQuery query, OutputStream output) throws IOException {
@@ -90,9 +99,7 @@ public enum DecisionExport {
                         : page.currentPermits().get(decision.permitId());
                 String hash = Objects.requireNonNull(archive.findLastChange(decision.decisionId()))
                         .formatHash();
-                output.write(formatDecision(
-                                decision, permit == null ? null : permit.state().name(), hash)
-                        .getBytes(StandardCharsets.UTF_8));
+                output.write(formatDecision(decision, permit, hash).getBytes(StandardCharsets.UTF_8));
             }
             next = page.nextCursor() == null ? null : query.withCursor(page.nextCursor());
         }

@@ -117,13 +117,33 @@ final class JournalIndex {
             return List.of(Keys.ENTRY.createKey());
         }
         return Stream.of(JournalRecord.Kind.values())
-                .filter(query::includesKind)
-                .flatMap(kind -> query.devices().isEmpty()
-                        ? Stream.of(selectPrefix(kind, query, null))
-                        : query.devices().stream()
-                                .map(device ->
-                                        selectPrefix(kind, query, isIndexed(kind, device, model) ? device : null)))
+                .flatMap(kind -> selectPrefixes(kind, query, model).stream())
                 .toList();
+    }
+
+    /** Returns the prefixes of the matches of {@code kind}. */
+    static List<byte[]> selectPrefixes(JournalRecord.Kind kind, JournalQuery query, @Nullable GridModel model) {
+        if (!query.includesKind(kind)) {
+            return List.of();
+        }
+        if (query.devices().isEmpty()) {
+            return List.of(selectPrefix(kind, query, null));
+        }
+        List<byte[]> prefixes = new ArrayList<>();
+        query.devices()
+                .forEach(device ->
+                        prefixes.add(selectPrefix(kind, query, isIndexed(kind, device, model) ? device : null)));
+        if (kind == JournalRecord.Kind.ADMINISTRATION && model != null) {
+            // Earlier releases indexed the verification of a whole station by that station alone.
+            query.devices().stream()
+                    .mapToInt(model.getPoints()::findIndex)
+                    .filter(point -> point != IdIndex.ABSENT)
+                    .map(model::getPointStation)
+                    .distinct()
+                    .forEach(station -> prefixes.add(
+                            createPrefix(kind, STATION, model.getStations().getId(station))));
+        }
+        return prefixes;
     }
 
     /** Alarms are indexed by their points in every release, but not by loads or by the equipment of tags. */

@@ -35,6 +35,7 @@ public record JournalQuery(
             Set.of(), null, null, null, null, null, null, Set.of(), null, true, DecisionQuery.MAX_LIMIT, null);
 
     public JournalQuery {
+        event = event == null ? null : JournalEvent.parseName(event);
         checkRange("limit", limit, 1, DecisionQuery.MAX_LIMIT);
         if (cursor != null && !cursor.matches("\\d{1,18}-\\d{1,9}")) {
             throw new InvalidInputException("cursor is not the nextCursor of an earlier page");
@@ -63,7 +64,7 @@ public record JournalQuery(
 
     boolean matchesRecord(JournalRecord record) {
         return includesKind(record.kind())
-                && (event == null || event.equalsIgnoreCase(record.event()))
+                && (event == null || event.equals(record.event()))
                 && (fromTimeMs == null || record.wallTimeMs() >= fromTimeMs)
                 && (toTimeMs == null || record.wallTimeMs() < toTimeMs)
                 && (station == null || record.stations().contains(station))

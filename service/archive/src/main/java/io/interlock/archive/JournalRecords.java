@@ -8,6 +8,7 @@ import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Event;
+import io.interlock.core.api.ExpiryCause;
 import io.interlock.core.api.MembershipChange;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
@@ -22,6 +23,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.SuspensionExpiry;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
@@ -55,6 +57,12 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
     static final Set<JournalRecord.Kind> KINDS_WITH_DERIVED_STATIONS =
             Set.of(JournalRecord.Kind.RELEASE, JournalRecord.Kind.ORDER, JournalRecord.Kind.ADMINISTRATION);
 
+    /**
+     * The rate limit can delay the entry of a movement by 10 s. Up to this delay, its record has the time of the movement, and a
+     * search by time looks that far beyond its end.
+     */
+    static final long MAX_MOVEMENT_DELAY_MS = 30_000;
+
     private static final int MAX_NAMED_IDS = 10;
 
     /** Returns the records of the resources that {@code filter} accepts: first the reply, then its consequences. */
@@ -63,7 +71,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         if (entry.restore() != null) {
             records.add(createRecord(
                     JournalRecord.Kind.ADMINISTRATION,
-                    "RESTORED",
+                    JournalEvent.RESTORED,
                     null,
                     List.of(),
                     List.of(),
@@ -113,9 +121,18 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
             case SwitchingOrder order -> describeOrder(order, requester, request);
             case Alarm alarm -> describeAlarm(alarm);
             case AdminChange change -> describeChange(change, requester);
+            case SuspensionExpiry expiry ->
+                createAdministration(
+                        JournalEvent.SUSPENSION_ENDED,
+                        null,
+                        List.of(),
+                        List.of(expiry.sensor()),
+                        expiry.changeId(),
+                        "The suspension of " + describePoint(expiry.sensor()) + " ended, because "
+                                + describeExpiry(expiry.cause()) + ".");
             case MembershipChange change ->
                 createAdministration(
-                        change.isCompleted() ? "APPLIED" : "REQUESTED",
+                        change.isCompleted() ? JournalEvent.APPLIED : JournalEvent.REQUESTED,
                         change.user(),
                         List.of(),
                         List.of(),
@@ -125,7 +142,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                                 : "Membership of replica " + change.replicaId() + " at " + change.address() + ".");
             case Token token ->
                 createAdministration(
-                        token.revoked() ? "TOKEN_REVOKED" : "TOKEN_ISSUED",
+                        token.revoked() ? JournalEvent.TOKEN_REVOKED : JournalEvent.TOKEN_ISSUED,
                         findRequester(),
                         List.of(),
                         List.of(),
@@ -134,25 +151,30 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
             case PointVerification point
             when request instanceof Request.VerifyPoint verification ->
                 createAdministration(
-                        point.verified() ? "VERIFIED" : "ATTESTED",
+                        point.verified() ? JournalEvent.VERIFIED : JournalEvent.ATTESTED,
                         requester,
                         List.of(),
                         List.of(point.id()),
                         null,
                         joinSentences(
                                 "The addresses of " + describePoint(point.id()) + ".",
+                                describeVoidSignatures(List.of(point)),
                                 formatJustification(verification.justification())));
             case StationCommissioning station
             when request instanceof Request.VerifyStation verification ->
                 createAdministration(
-                        "ATTESTED",
+                        JournalEvent.ATTESTED,
                         requester,
                         List.of(station.station()),
-                        List.of(),
+                        station.points().stream()
+                                .map(PointVerification::id)
+                                .filter(id -> !station.unlistedPoints().contains(id))
+                                .toList(),
                         null,
                         joinSentences(
                                 "The addresses of the whole station: %d of %d points are verified."
                                         .formatted(station.verifiedCount(), station.pointCount()),
+                                describeVoidSignatures(station.points()),
                                 formatJustification(verification.justification())));
             default -> null;
         };
@@ -167,7 +189,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         };
         return createRecord(
                 JournalRecord.Kind.DECISION,
-                decision.outcome().name(),
+                decision.outcome(),
                 decision.user(),
                 List.of(decision.station()),
                 List.of(decision.device()),
@@ -188,7 +210,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         boolean isSignature = request instanceof Request.ReleasePermit && permit.state() == PermitState.IN_DOUBT;
         return createRecord(
                 JournalRecord.Kind.PERMIT,
-                isSignature ? "RELEASE_SIGNED" : permit.state().name(),
+                isSignature ? JournalEvent.RELEASE_SIGNED : permit.state(),
                 requireNonNullElse(requester, permit.holder()),
                 List.of(permit.station()),
                 List.of(permit.device()),
@@ -206,7 +228,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         RuleOverride.Cancellation cancellation = override.cancellation();
         return createRecord(
                 JournalRecord.Kind.OVERRIDE,
-                override.state().name(),
+                override.state(),
                 requireNonNullElse(requester, override.requestedBy()),
                 List.of(override.station()),
                 List.of(override.device()),
@@ -237,9 +259,13 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 movement.foundAfterRestore() ? "for an unknown reason before a restore" : "without a command";
         };
         boolean isOpening = movement.action() == Action.OPEN;
-        return createRecord(
+        long delayMs = entry.wallTimeMs() - movement.wallTimeMs();
+        long wallTimeMs = delayMs >= 0 && delayMs <= MAX_MOVEMENT_DELAY_MS ? movement.wallTimeMs() : entry.wallTimeMs();
+        return new JournalRecord(
+                entry.networkVersion(),
+                wallTimeMs,
                 JournalRecord.Kind.MOVEMENT,
-                isOpening ? "OPENED" : "CLOSED",
+                (isOpening ? JournalEvent.OPENED : JournalEvent.CLOSED).name(),
                 movement.user(),
                 List.of(movement.station()),
                 List.of(movement.device()),
@@ -247,7 +273,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 joinSentences(
                         "The " + describePoint(movement.device()) + describeCircuit(movement.device())
                                 + (isOpening ? " opened " : " closed ") + cause + ".",
-                        movement.networkVersion() == entry.networkVersion()
+                        movement.networkVersion() == entry.networkVersion() || movement.wallTimeMs() == wallTimeMs
                                 ? ""
                                 : "That was at " + Instant.ofEpochMilli(movement.wallTimeMs()) + ".",
                         movement.omittedCount() == 0
@@ -259,7 +285,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
     private JournalRecord describeObservation(Observation observation) {
         return createRecord(
                 JournalRecord.Kind.OBSERVATION,
-                observation.outcome().name(),
+                observation.outcome(),
                 null,
                 List.of(observation.station()),
                 List.of(observation.device()),
@@ -270,12 +296,12 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
     }
 
     private JournalRecord describeTag(Tag tag, @Nullable Request request) {
-        String event = switch (request) {
-            case Request.AddTag ignored -> "ADDED";
-            case Request.JoinTag ignored -> "JOINED";
-            case Request.ApproveChange ignored when isModelActivation() -> "EXTENDED";
-            case null -> "EXTENDED";
-            default -> tag.owners().isEmpty() ? "REMOVED" : "OWNER_REMOVED";
+        Enum<?> event = switch (request) {
+            case Request.AddTag ignored -> JournalEvent.ADDED;
+            case Request.JoinTag ignored -> JournalEvent.JOINED;
+            case Request.ApproveChange ignored when isModelActivation() -> JournalEvent.EXTENDED;
+            case null -> JournalEvent.EXTENDED;
+            default -> tag.owners().isEmpty() ? JournalEvent.REMOVED : JournalEvent.OWNER_REMOVED;
         };
         String target = Stream.of(tag.device(), tag.line(), tag.transformer(), tag.node())
                 .filter(Objects::nonNull)
@@ -322,7 +348,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
     private JournalRecord describeRelease(SwitchRelease release, @Nullable Request request) {
         return createRecord(
                 JournalRecord.Kind.RELEASE,
-                release.withdrawn() ? "WITHDRAWN" : "RELEASED",
+                release.withdrawn() ? JournalEvent.WITHDRAWN : JournalEvent.RELEASED,
                 release.user(),
                 listStations(release.devices()),
                 release.devices(),
@@ -340,16 +366,14 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
     }
 
     private JournalRecord describeOrder(SwitchingOrder order, @Nullable String requester, @Nullable Request request) {
-        String event = switch (request) {
-            case Request.OrderRequest.CreateOrder ignored -> "CREATED";
-            case Request.OrderRequest.ApproveOrder ignored -> "APPROVED";
-            case Request.OrderRequest.StartOrder ignored -> "STARTED";
-            case Request.OrderRequest.HandOverOrder ignored -> "HANDED_OVER";
-            case Request.OrderRequest.ResumeOrder ignored -> "RESUMED";
+        Enum<?> event = switch (request) {
+            case Request.OrderRequest.CreateOrder ignored -> JournalEvent.CREATED;
+            case Request.OrderRequest.ApproveOrder ignored -> JournalEvent.APPROVED;
+            case Request.OrderRequest.StartOrder ignored -> JournalEvent.STARTED;
+            case Request.OrderRequest.HandOverOrder ignored -> JournalEvent.HANDED_OVER;
+            case Request.OrderRequest.ResumeOrder ignored -> JournalEvent.RESUMED;
             case null, default ->
-                order.state().isActive() && order.stopReason() != null
-                        ? "STOPPED"
-                        : order.state().name();
+                order.state().isActive() && order.stopReason() != null ? JournalEvent.STOPPED : order.state();
         };
         List<String> devices =
                 order.steps().stream().map(OrderStep::device).distinct().toList();
@@ -377,17 +401,19 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         Request request =
                 entry.receipt() == null ? null : entry.receipt().submission().request();
         String user = null;
-        String event;
+        Enum<?> event;
         if (request instanceof Request.AcknowledgeAlarm || request instanceof Request.AcknowledgeAlarms) {
-            event = "ACKNOWLEDGED";
+            event = JournalEvent.ACKNOWLEDGED;
             user = findRequester();
         } else if (request instanceof Request.ClearAlarm) {
-            event = alarm.state() == Alarm.State.CLEARED ? "CLEARED" : "CLEARING_SIGNED";
+            event = alarm.state() == Alarm.State.CLEARED ? JournalEvent.CLEARED : JournalEvent.CLEARING_SIGNED;
             user = findRequester();
         } else if (alarm.state() != Alarm.State.ACTIVE) {
-            event = "RETURNED";
+            event = JournalEvent.RETURNED;
         } else {
-            event = alarm.networkVersion() == entry.networkVersion() ? "RAISED" : "PARTLY_RETURNED";
+            event = alarm.networkVersion() == entry.networkVersion()
+                    ? JournalEvent.RAISED
+                    : JournalEvent.PARTLY_RETURNED;
         }
         List<String> loads = alarm.code() == AlarmCode.LOADS_LOST ? alarm.elements() : List.of();
         List<String> devices = Stream.of(alarm.points(), alarm.circuits().keySet(), loads)
@@ -405,7 +431,8 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         alarm.code() + " (" + alarm.code().getPriority() + ").",
                         alarm.message(),
                         alarm.listSubjects().isEmpty() ? "" : "Concerns " + joinIds(nameSubjects(alarm)) + ".",
-                        event.equals("PARTLY_RETURNED") && !alarm.returnedIds().isEmpty()
+                        event == JournalEvent.PARTLY_RETURNED
+                                        && !alarm.returnedIds().isEmpty()
                                 ? "Returned: " + joinIds(alarm.returnedIds().reversed()) + "."
                                 : "",
                         joinAttestations(alarm.attestations())));
@@ -420,7 +447,10 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         };
         String station = change.action() instanceof AdminAction.SetRuleMode setting ? setting.station() : null;
         return createAdministration(
-                change.state().name(),
+                change.state() == AdminChange.State.REJECTED
+                                && change.proposedBy().equals(change.decidedBy())
+                        ? JournalEvent.WITHDRAWN
+                        : change.state(),
                 requireNonNullElse(requester, change.proposedBy()),
                 Stream.ofNullable(station).toList(),
                 Stream.ofNullable(device).toList(),
@@ -428,11 +458,31 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 joinSentences(
                         "Proposal of %s to %s."
                                 .formatted(change.proposedBy(), AdminActionTexts.describeAction(change.action())),
+                        change.expiryCause() == null
+                                ? ""
+                                : "It ended, because " + describeExpiry(change.expiryCause()) + ".",
                         formatJustification(change.justification())));
     }
 
+    private static String describeExpiry(ExpiryCause cause) {
+        return switch (cause) {
+            case TIMEOUT -> "its time ran out";
+            case UNKNOWN_ELAPSED_TIME -> "the elapsed time became unknown, as after a restart of all replicas";
+            case RESTORE -> "the cluster was restored";
+            case MODEL_UPDATE -> "a model update removed or moved the sensor";
+        };
+    }
+
+    private static String describeVoidSignatures(List<PointVerification> points) {
+        List<String> users = points.stream()
+                .flatMap(point -> point.voidSignedBy().stream())
+                .distinct()
+                .toList();
+        return users.isEmpty() ? "" : "Void signatures, because their users lost authority: " + joinIds(users) + ".";
+    }
+
     private JournalRecord createAdministration(
-            String event,
+            Enum<?> event,
             @Nullable String user,
             List<String> stations,
             List<String> devices,
@@ -450,14 +500,14 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
 
     private JournalRecord createRecord(
             JournalRecord.Kind kind,
-            String event,
+            Enum<?> event,
             @Nullable String user,
             List<String> stations,
             List<String> devices,
             @Nullable String id,
             String text) {
         return new JournalRecord(
-                entry.networkVersion(), entry.wallTimeMs(), kind, event, user, stations, devices, id, text);
+                entry.networkVersion(), entry.wallTimeMs(), kind, event.name(), user, stations, devices, id, text);
     }
 
     private @Nullable String findRequester() {

@@ -84,10 +84,15 @@ final class JournalSearch {
         for (int index = 0; index + 1 < starts.size(); index++) {
             long start = starts.get(index);
             long end = starts.get(index + 1);
-            ranges.add(new Range(
-                    query.fromTimeMs() == null ? start : findFirstVersion(query.fromTimeMs(), start, end),
-                    (query.toTimeMs() == null ? end : findFirstVersion(query.toTimeMs(), start, end)) - 1,
-                    JournalIndex.selectPrefixes(query, model)));
+            long first = query.fromTimeMs() == null ? start : findFirstVersion(query.fromTimeMs(), start, end);
+            long limit = query.toTimeMs() == null ? end : findFirstVersion(query.toTimeMs(), start, end);
+            ranges.add(new Range(first, limit - 1, JournalIndex.selectPrefixes(query, model)));
+            if (query.toTimeMs() != null) {
+                ranges.add(new Range(
+                        limit,
+                        findFirstVersion(query.toTimeMs() + JournalRecords.MAX_MOVEMENT_DELAY_MS, limit, end) - 1,
+                        JournalIndex.selectPrefixes(JournalRecord.Kind.MOVEMENT, query, model)));
+            }
         }
         return ranges;
     }

@@ -131,6 +131,20 @@ class ArchiveTest {
     }
 
     @Test
+    void exportsTheBasisAndThePermitDetail() throws IOException {
+        String detail = "The drive is blocked.";
+        archive.close();
+        archive = ArchivedRun.createArchive(RUN.entries.stream()
+                .map(entry -> Json.format(entry).replace("\"detail\" : \"\"", "\"detail\" : \"" + detail + "\""))
+                .map(text -> Json.read(text.getBytes(UTF_8), ArchiveEntry.class))
+                .toList());
+
+        assertThat(exportDecisions(DecisionExport.CSV))
+                .contains("\"basis\",\"permitDetail\"", "\"Permitted because", detail);
+        assertThat(exportDecisions(DecisionExport.JSONL)).contains("\"permitDetail\":\"" + detail);
+    }
+
+    @Test
     void exportsASynchronizingCloseAsSuch() throws IOException {
         archive.close();
         String entry = Json.format(RUN.entries.getFirst())

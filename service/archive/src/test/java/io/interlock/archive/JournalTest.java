@@ -3,21 +3,26 @@ package io.interlock.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.archive.audit.ArchiveAuditor;
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.store.MemoryStore;
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Role;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
@@ -26,6 +31,7 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.GridScanner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.TestInterlock;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.http.JournalPage;
 import io.interlock.protocol.http.JournalRecord;
 import io.interlock.protocol.http.JournalRecord.Kind;
@@ -38,25 +44,23 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Station A has the breaker A.Q0 with the load D, and station B the breaker B.Q0. */
+/** Station A has the breaker A.Q0 with the load D and the unconnected sensor A.VT, and station B the breaker B.Q0. */
 class JournalTest {
-    private static final ModelDefinition DEFINITION = new TestNetworkBuilder()
-            .addSource("G", "A.1")
-            .addBreaker("A.Q0", "A.1", "A.2", Position.CLOSED)
-            .addLoad("D", "A.2")
-            .selectStation("B")
-            .addBreaker("B.Q0", "B.1", "B.2", Position.CLOSED)
-            .buildDefinition();
+    private static final ModelDefinition DEFINITION =
+            createNetwork().selectStation("A").addSensor("A.VT", "A.3").buildDefinition();
     private static final GridModel MODEL = GridModel.compile(DEFINITION);
     private static final String NOTE = "=HYPERLINK(\"x\"), Müller\nsecond line";
 
@@ -310,6 +314,151 @@ class JournalTest {
         return readPages(
                 archive,
                 new JournalQuery(Set.of(), null, null, null, null, null, null, Set.of(id), null, true, 100, null));
+    }
+
+    @Test
+    void readsAnEventAsItIsDisplayedAndRejectsAnUnknownOne() {
+        interlock.requestAndDispatch("B.Q0", Action.OPEN);
+        interlock.advanceTime(5_000);
+        Archive archive = ArchivedRun.createArchive(listEntries());
+
+        assertThat(readPages(archive, createQuery(" in doubt", null, null)))
+                .map(JournalRecord::event)
+                .containsExactly("IN_DOUBT");
+        assertThatThrownBy(() -> createQuery("trip", null, null))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll("'trip'", "RAISED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, its time ran out", "true, the elapsed time became unknown"})
+    void recordsWhyASuspensionAndAProposalEnded(boolean isRestart, String expectedCause) {
+        interlock.applyChange(new AdminAction.SuspendSensor("A.VT", isRestart ? 86_400 : 60));
+        interlock.proposeChange(new AdminAction.SetRuleMode(ReasonCode.NETWORK_SPLIT, RuleMode.LOCKED, "B", null));
+        if (isRestart) {
+            interlock.startTerm(31_000);
+        } else {
+            interlock.advanceSilently(AdminChange.LIFETIME_MS);
+            interlock.connectStations();
+        }
+        Archive archive = ArchivedRun.createArchive(listEntries());
+
+        assertThat(readPages(archive, createQuery(null, "A.VT", null)).getLast())
+                .returns("SUSPENSION_ENDED", JournalRecord::event)
+                .extracting(JournalRecord::text)
+                .asString()
+                .contains(expectedCause);
+        assertThat(readPages(archive, createQuery("expired", null, null)))
+                .singleElement()
+                .extracting(JournalRecord::text)
+                .asString()
+                .contains(expectedCause);
+    }
+
+    @Test
+    void recordsASuspensionThatAModelUpdateEnds() {
+        interlock.applyChange(new AdminAction.SuspendSensor("A.VT", 3_600));
+        interlock.approveChange(interlock.proposeModel(createNetwork().buildDefinition()));
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), createQuery(null, "A.VT", null))
+                        .getLast()
+                        .text())
+                .contains("a model update removed or moved");
+    }
+
+    @Test
+    void recordsAProposalThatItsAuthorRejectsAsWithdrawn() {
+        for (String user : List.of("admin1", "admin2")) {
+            AdminChange change = interlock.proposeChange(new AdminAction.SuspendSensor("A.VT", 60));
+            interlock.submitRequest(user, new Request.RejectChange(null, change.id()));
+        }
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL))
+                .map(JournalRecord::event)
+                .containsExactly("PROPOSED", "WITHDRAWN", "PROPOSED", "REJECTED");
+    }
+
+    /** An earlier release has written the index without the rows of the points. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsTheVerificationOfAStationByItsPoints(boolean hasEarlierIndex) {
+        declareSetup();
+        interlock.submitRequest("alice", new Request.VerifyStation(null, "A", "site test"));
+        MemoryStore store = new MemoryStore();
+        Archive archive = new Archive(store);
+        archive.append(listEntries());
+        if (hasEarlierIndex) {
+            byte[] prefix = Keys.JOURNAL.createKey("ADMINISTRATION", "d", "A.Q0");
+            store.deleteRange(prefix, Keys.appendNumber(prefix, Long.MAX_VALUE));
+        }
+
+        assertThat(readPages(archive, createQuery(null, "A.Q0", null)))
+                .map(JournalRecord::event)
+                .containsExactly("ATTESTED");
+        assertThat(readPages(archive, createQuery(null, "A.VT", null)))
+                .as("a point without a row")
+                .isEmpty();
+    }
+
+    @Test
+    void recordsThatASignatureWasVoid() {
+        declareSetup();
+        interlock.submitRequest("alice", new Request.VerifyPoint(null, "A.Q0", "site test"));
+        interlock.applyChange(new AdminAction.UpdateUser(TestInterlock.createUser("alice", Role.VIEWER)));
+        assertThat(interlock.getState().getPointStatus("A.Q0").signedBy()).isEmpty();
+        interlock.submitRequest("bob", new Request.VerifyPoint(null, "A.Q0", "site test"));
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), createQuery("attested", null, null))
+                        .getLast()
+                        .text())
+                .contains("lost authority: alice");
+    }
+
+    @Test
+    void recordsADelayedMovementAtItsOwnTime() {
+        for (int index = 0; index < 39; index++) {
+            interlock.changePoint("B.Q0", index % 2 == 0 ? PointValue.OPEN : PointValue.CLOSED);
+            interlock.advanceTime(100);
+        }
+        Movement last = interlock.getState().getPointStatus("B.Q0").lastMovement();
+        interlock.advanceTime(15_000);
+        interlock.getDecider().decideReport(new GridScanner().scanGrid(interlock.getState()));
+        Archive archive = ArchivedRun.createArchive(listEntries());
+
+        assertThat(readPages(archive, createQuery("opened", "B.Q0", last.wallTimeMs() + 1))
+                        .getLast())
+                .returns(last.wallTimeMs(), JournalRecord::wallTimeMs)
+                .matches(record -> record.networkVersion() > last.networkVersion(), "is in a later entry");
+    }
+
+    private void declareSetup() {
+        StationSetup setup = new StationSetup("A", false, false, null, new TreeMap<>(Map.of("A.Q0", 1L)));
+        interlock.getDecider().decideReport(new EntryContent.Setups("g1", List.of(setup), List.of()));
+    }
+
+    private static JournalQuery createQuery(String event, String device, Long toTimeMs) {
+        return new JournalQuery(
+                Set.of(),
+                event,
+                null,
+                toTimeMs,
+                null,
+                null,
+                null,
+                device == null ? Set.of() : Set.of(device),
+                null,
+                true,
+                100,
+                null);
+    }
+
+    private static TestNetworkBuilder createNetwork() {
+        return new TestNetworkBuilder()
+                .addSource("G", "A.1")
+                .addBreaker("A.Q0", "A.1", "A.2", Position.CLOSED)
+                .addLoad("D", "A.2")
+                .selectStation("B")
+                .addBreaker("B.Q0", "B.1", "B.2", Position.CLOSED);
     }
 
     private void runIncident() {

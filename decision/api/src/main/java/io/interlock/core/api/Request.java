@@ -234,15 +234,31 @@ public sealed interface Request {
 
     /** A request that yields a {@link SwitchingOrder}. A step is run by a {@link Command} that names the order. */
     sealed interface OrderRequest extends Request {
-        /** Stores an order. */
+        /**
+         * Stores an order.
+         *
+         * @param maxDuplicateCount unless null, the request is rejected if more active orders already have {@code title}
+         */
         @SinceLevel(2)
         record CreateOrder(
                 @Nullable String requestId,
                 String title,
                 List<OrderStep> steps,
                 boolean requireApproval,
-                List<String> waitsFor)
-                implements OrderRequest {}
+                List<String> waitsFor,
+
+                @SinceLevel(value = 4, omittable = true) @Nullable
+                Integer maxDuplicateCount)
+                implements OrderRequest {
+            public CreateOrder(
+                    @Nullable String requestId,
+                    String title,
+                    List<OrderStep> steps,
+                    boolean requireApproval,
+                    List<String> waitsFor) {
+                this(requestId, title, steps, requireApproval, waitsFor, null);
+            }
+        }
 
         /** Approves another user's order. */
         @SinceLevel(2)

@@ -21,6 +21,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = StationLink.class, name = "link"),
     @JsonSubTypes.Type(value = RejectedRequest.class, name = "rejectedRequest"),
     @JsonSubTypes.Type(value = MembershipChange.class, name = "membershipChange"),
+    @JsonSubTypes.Type(value = SuspensionExpiry.class, name = "suspensionExpiry"),
     @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
 })
 public sealed interface Resource
@@ -41,4 +42,5 @@ public sealed interface Resource
                 StationLink,
                 RejectedRequest,
                 MembershipChange,
+                SuspensionExpiry,
                 Acknowledgement {}

@@ -42,7 +42,7 @@ public record RefusalText(String message, List<Reference> references) {
     static ReasonClause describeCommand(GridModel model, SwitchMovement movement) {
         if (movement.device() == IdIndex.ABSENT) {
             Reference section = Reference.ofSection(model, model.getNodeSection(movement.node1()));
-            return ReasonClause.of("apply a portable earth to " + section.text(), section);
+            return ReasonClause.of("earth " + section.text(), section);
         }
         Reference device = Reference.ofPoint(model, movement.device());
         return ReasonClause.of((movement.isClose() ? "close " : "open ") + device.text(), device);

@@ -68,11 +68,12 @@ final class CommissioningDecider {
     }
 
     private PointVerification signPoint(User user, String station, PointVerification point) {
-        List<String> signers = Stream.concat(point.signedBy().stream(), Stream.of(user.name()))
-                .filter(signer -> context.hasAuthority(signer, station))
+        PointVerification current = state.markVoidSignatures(station, point);
+        List<String> signers = Stream.concat(current.signedBy().stream(), Stream.of(user.name()))
                 .distinct()
                 .toList();
         boolean isVerified = signers.size() > 1;
-        return new PointVerification(point.id(), isVerified, point.suspected() && !isVerified, signers);
+        return new PointVerification(
+                point.id(), isVerified, point.suspected() && !isVerified, signers, current.voidSignedBy());
     }
 }

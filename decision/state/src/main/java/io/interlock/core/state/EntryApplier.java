@@ -10,6 +10,7 @@ import io.interlock.core.api.AlarmList;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Event;
+import io.interlock.core.api.ExpiryCause;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Receipt;
@@ -18,6 +19,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.SuspensionExpiry;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
@@ -131,10 +133,28 @@ final class EntryApplier {
         long expiryLimitMs = isElapsedTimeUnknown ? Long.MAX_VALUE : transaction.getLogTimeMs();
         RuleOverride.State endState =
                 content instanceof EntryContent.Restore ? RuleOverride.State.VOIDED : RuleOverride.State.EXPIRED;
+        ExpiryCause cause = content instanceof EntryContent.Restore
+                ? ExpiryCause.RESTORE
+                : (isElapsedTimeUnknown ? ExpiryCause.UNKNOWN_ELAPSED_TIME : ExpiryCause.TIMEOUT);
+        List<SensorOutage> outages =
+                state.getTables().outages().isTimerDue(expiryLimitMs) ? state.getSensorOutages() : List.of();
         state.getTables().fireTimers(expiryLimitMs, transaction);
+        emitExpiries(outages, cause);
         state.overrides.fireTimers(expiryLimitMs, override -> applyOverride(override.withState(endState)));
         state.proposals.fireTimers(
-                expiryLimitMs, proposal -> endProposal(proposal.change().withState(AdminChange.State.EXPIRED, null)));
+                expiryLimitMs,
+                proposal -> endProposal(proposal.change()
+                        .markExpired(transaction.getFormatLevel() >= ExpiryCause.FORMAT_LEVEL ? cause : null)));
+    }
+
+    /** Emits the end of each of {@code previousOutages} that the tables no longer have. */
+    private void emitExpiries(List<SensorOutage> previousOutages, ExpiryCause cause) {
+        for (SensorOutage outage : previousOutages) {
+            if (transaction.getFormatLevel() >= ExpiryCause.FORMAT_LEVEL
+                    && state.getTables().outages().findValue(outage.sensor()) == null) {
+                transaction.emitEvent(new SuspensionExpiry(outage.sensor(), outage.changeId(), cause));
+            }
+        }
     }
 
     /** During this entry, {@code transaction} has the old format level and {@code state} the new one. */
@@ -330,7 +350,9 @@ final class EntryApplier {
 
     private void activateModel(EncodedModel model) {
         CompiledModel previous = state.getTables().grid().getCompiledModel();
+        List<SensorOutage> outages = state.getSensorOutages();
         state.tables = state.getTables().activateModel(state.models.getCompiledModel(model), transaction);
+        emitExpiries(outages, ExpiryCause.MODEL_UPDATE);
         modelChanged = true;
         if (state.formatLevel < Supervision.FORMAT_LEVEL) {
             // This level neither stores nor migrates it, so it must equal that of a loaded snapshot.

@@ -19,6 +19,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tag;
@@ -52,7 +53,9 @@ import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -378,6 +381,34 @@ public final class InterlockState implements OrderContext {
         return getSupervision().getCommissioning(station, getTables());
     }
 
+    /** Returns the progress of {@code station}, which must be in the model, with its void signatures marked. */
+    public StationCommissioning getCommissioningProgress(String station) {
+        Commissioning commissioning = getCommissioning(station);
+        return commissioning.summarizePoints(commissioning.getProgress(getModel()).points().stream()
+                .map(point -> markVoidSignatures(station, point))
+                .toList());
+    }
+
+    /** Until {@code point} is verified, a signature counts only while its user has authority for {@code station}. */
+    PointVerification markVoidSignatures(String station, PointVerification point) {
+        if (point.verified() || point.signedBy().isEmpty()) {
+            return point;
+        }
+        Map<Boolean, List<String>> signersByValidity = point.signedBy().stream()
+                .collect(Collectors.partitioningBy(
+                        name -> {
+                            User user = findUser(name);
+                            return user != null && user.hasAuthority(station);
+                        },
+                        Collectors.toUnmodifiableList()));
+        return new PointVerification(
+                point.id(),
+                false,
+                point.suspected(),
+                requireNonNull(signersByValidity.get(true)),
+                requireNonNull(signersByValidity.get(false)));
+    }
+
     /** Throws {@link RejectedException} if the model lacks {@code pointId}. */
     public PointStatus getPointStatus(String pointId) {
         int point = getModel().getPoints().findIndex(pointId);
@@ -385,7 +416,8 @@ public final class InterlockState implements OrderContext {
             throw RejectedException.createNotFound("switch or sensor", pointId);
         }
         String station = getModel().getStations().getId(getModel().getPointStation(point));
-        PointVerification verification = getCommissioning(station).getVerification(pointId);
+        PointVerification verification =
+                markVoidSignatures(station, getCommissioning(station).getVerification(pointId));
         return new PointStatus(
                 pointId,
                 station,

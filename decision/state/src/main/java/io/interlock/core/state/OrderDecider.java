@@ -153,6 +153,9 @@ public final class OrderDecider {
                                     SwitchingOrder.MAX_STEP_COUNT,
                                     MAX_PREREQUISITE_COUNT));
         }
+        if (request.maxDuplicateCount() != null) {
+            requireDuplicateLimit(request.title(), request.maxDuplicateCount());
+        }
         SafetyChecker checker = context.createChecker();
         List<OrderStep> steps = new ArrayList<>();
         for (OrderStep step : request.steps()) {
@@ -193,6 +196,22 @@ public final class OrderDecider {
         orders.getUsage(user.name()).requireCapacity(usage, OrderUsage.USER_LIMIT, "user '" + user.name() + "'");
         orders.getTotalUsage().requireCapacity(usage, OrderUsage.TOTAL_LIMIT, "all users");
         return order;
+    }
+
+    private void requireDuplicateLimit(String title, int maxDuplicateCount) {
+        if (maxDuplicateCount < 0) {
+            throw RejectedException.createInvalid(
+                    "maxDuplicateCount is " + maxDuplicateCount + "; expected at least 0");
+        }
+        List<SwitchingOrder> duplicates = orders.getOrders().stream()
+                .filter(order -> order.state().isActive() && order.title().equals(title))
+                .toList();
+        if (duplicates.size() > maxDuplicateCount) {
+            SwitchingOrder last = duplicates.getLast();
+            throw RejectedException.createConflict(
+                    "Order %s of %s already has the title '%s'. Active orders with it: %d; expected at most %d"
+                            .formatted(last.id(), last.author(), title, duplicates.size(), maxDuplicateCount));
+        }
     }
 
     private SwitchingOrder approveOrder(OrderRequest.ApproveOrder request) {

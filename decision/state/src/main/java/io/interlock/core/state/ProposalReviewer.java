@@ -53,7 +53,11 @@ public final class ProposalReviewer {
                 compareUsers(requireNonNull(state.findUser(update.user().name())), update.user());
             case AdminAction.IssueToken issue -> compareTokens(requireNonNull(state.findUser(issue.user())));
             case AdminAction.SuspendSensor suspension -> {
-                addDifference(suspension.sensor(), describeSensor(suspension.sensor()), "out of service");
+                addDifference(
+                        suspension.sensor(),
+                        describeSensor(suspension.sensor()),
+                        "out of service for " + formatDuration(suspension.durationSeconds() * 1_000)
+                                + " from the approval");
                 sideEffects.add(
                         "The rules ignore the sensor, so a voltage that only it detects no longer prevents earthing.");
             }
@@ -156,9 +160,15 @@ public final class ProposalReviewer {
 
     private String describeSensor(String sensor) {
         return state.getSensorOutages().stream()
-                        .anyMatch(outage -> outage.sensor().equals(sensor))
-                ? "out of service"
-                : "in service";
+                .filter(outage -> outage.sensor().equals(sensor))
+                .map(outage -> "out of service for another "
+                        + formatDuration(outage.expiresAtLogTimeMs() - state.getLogTimeMs()))
+                .findFirst()
+                .orElse("in service");
+    }
+
+    private static String formatDuration(long durationMs) {
+        return durationMs < 60_000 ? Math.ceilDiv(durationMs, 1_000) + " s" : Math.ceilDiv(durationMs, 60_000) + " min";
     }
 
     private static String describeArea(User user) {

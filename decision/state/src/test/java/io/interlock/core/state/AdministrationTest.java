@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.ChangeReview;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
@@ -155,6 +156,18 @@ class AdministrationTest {
         assertThat(interlock.requestPermit("alice", "c.Q0", CLOSE).notes()).isEmpty();
         interlock.advanceTime(10_000);
         assertRefused(interlock.dispatchPermit(permit), ReasonCode.VOLTAGE_PRESENT);
+    }
+
+    @Test
+    void reviewsASuspensionThatShortensTheCurrentOne() {
+        interlock.applyChange(new AdminAction.SuspendSensor("a.VT", 7_200));
+        interlock.advanceSilently(60_000);
+        AdminChange change = interlock.proposeChange(new AdminAction.SuspendSensor("a.VT", 60));
+
+        assertThat(ProposalReviewer.reviewProposal(interlock.getState(), change.id())
+                        .differences())
+                .containsExactly(new ChangeReview.Difference(
+                        "a.VT", "out of service for another 119 min", "out of service for 1 min from the approval"));
     }
 
     private User authenticateToken(String token) {

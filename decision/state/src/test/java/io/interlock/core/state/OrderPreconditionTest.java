@@ -11,6 +11,7 @@ import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.telemetry.PointValue;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Requests that were made for an earlier state of an order. */
@@ -56,6 +57,21 @@ class OrderPreconditionTest extends AbstractOrderTest {
         interlock.executeInField(decision);
 
         assertThat(getOrder(id).state()).isEqualTo(State.COMPLETED);
+    }
+
+    @Test
+    void createsAnOrderOnlyWithinItsLimitOfDuplicates() {
+        List<OrderStep> steps = List.of(new OrderStep("Q1", CLOSE, false, null));
+        String id = createOrder("alice", steps, false, List.of()).id();
+        IntFunction<Request> createRequest =
+                limit -> new OrderRequest.CreateOrder(null, "test", steps, false, List.of(), limit);
+
+        assertRejected("bob", createRequest.apply(0), id);
+        assertRejected("bob", createRequest.apply(-1), "maxDuplicateCount is -1");
+        interlock.submitRequest("bob", createRequest.apply(1));
+        interlock.submitRequest("alice", new OrderRequest.CancelOrder(null, id, null));
+        interlock.submitRequest("bob", createRequest.apply(1));
+        assertRejected("bob", createRequest.apply(1), "Active orders with it: 2");
     }
 
     private OrderRequest.InterruptionKey getInterruptionKey(String orderId, int stepNumber) {

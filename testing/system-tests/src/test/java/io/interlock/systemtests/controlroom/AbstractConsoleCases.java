@@ -55,9 +55,7 @@ abstract class AbstractConsoleCases {
     }
 
     void runRemainingSteps() {
-        browser.clickButton("Run all steps…");
-        browser.clickElement("[data-freshness=current] dialog .primary");
-        browser.waitForText("aside", "All steps are completed.");
+        browser.runAllSteps();
     }
 
     AdminChange proposeChange(AdminAction action) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.InvalidElementStateException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
@@ -176,6 +177,25 @@ final class Browser implements AutoCloseable {
 
     void restoreRequests() {
         executeScript("window.fetch = originalFetch; window.releaseRequests?.()");
+    }
+
+    /** Runs the displayed order to its end. On a loaded machine, stale data can stop the run, which is then confirmed again. */
+    void runAllSteps() {
+        clickButton("Run all steps…");
+        waitUntil(() -> (String) executeScript("""
+                        const panel = document.querySelector('aside');
+                        if (document.body.dataset.freshness === 'current') {
+                            const restartButton = panel.textContent.includes('The console had no current data.')
+                                ? [...panel.querySelectorAll('button:not([aria-disabled])')].find(button => button.textContent === 'Run all steps…')
+                                : null;
+                            (document.querySelector('dialog[open] .primary') ?? restartButton)?.click();
+                        }
+                        return panel.textContent;
+                        """), text -> text.contains("All steps are completed."));
+    }
+
+    void setWindowWidth(int width) {
+        driver.manage().window().setSize(new Dimension(width, 900));
     }
 
     void setDownloadDirectory(Path directory) {

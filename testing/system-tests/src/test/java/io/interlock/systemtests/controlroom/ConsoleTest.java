@@ -74,6 +74,9 @@ class ConsoleTest {
     class RequestOutcomes extends RequestOutcomeCases {}
 
     @Nested
+    class DisplayedTexts extends DisplayedTextCases {}
+
+    @Nested
     class StalePanels extends StalePanelCases {}
 
     @Nested

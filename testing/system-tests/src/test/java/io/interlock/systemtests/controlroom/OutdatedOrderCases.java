@@ -196,7 +196,11 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
         try {
             browser.clickButton("Store");
 
-            browser.waitForText("dialog [role=alert]", "repeats the titles of 1 active order");
+            browser.waitForText("dialog [role=alert]", "of operator2 already has the title");
+            assertThat(other.getOrders().listOrders().join())
+                    .filteredOn(
+                            order -> order.state().isActive() && order.title().equals(title))
+                    .hasSize(1);
         } finally {
             cancelActiveOrders(title);
             moveDevice(other, feeder, Action.CLOSE);

@@ -1,14 +1,20 @@
 package io.interlock.systemtests.controlroom;
 
+import static io.interlock.core.model.SwitchKind.DISCONNECTOR;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.User;
 import io.interlock.generator.GridGenerator;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +53,17 @@ class PilotConsoleTest {
             browser.typeText("[name=justification]", "Site test" + Keys.ENTER);
             browser.waitForText("tr[data-key='" + DISCONNECTOR + "']", "A second operator must sign.");
             browser.saveScreenshot("commissioning-station");
+            User signer = cluster.openSession("operator1").getUser().join();
+            updateUser(cluster, new User(signer.name(), List.of(Role.VIEWER), false, List.of(), false));
+            browser.waitForText("tr[data-key='" + DISCONNECTOR + "']", "operator1 (void");
+            assertThat(cluster.openSession("operator2")
+                            .getSupervision()
+                            .getCommissioning("S1")
+                            .join()
+                            .signedCount())
+                    .isZero();
+            updateUser(cluster, signer);
+            browser.waitForText("tr[data-key='" + DISCONNECTOR + "']", "A second operator must sign.");
             verifyStation(browser);
             browser.signInAgain(cluster.getClusterFile().getToken("operator2"));
             verifyStation(browser);
@@ -57,6 +74,17 @@ class PilotConsoleTest {
             assertThat(progress.verifiedCount()).isEqualTo(progress.pointCount());
             assertThat(browser.getScriptErrors()).isEmpty();
         }
+    }
+
+    private static void updateUser(TestCluster cluster, User user) {
+        AdminChange change = cluster.openSession("admin1")
+                .getAdministration()
+                .proposeChange(new AdminAction.UpdateUser(user), "New role")
+                .join();
+        cluster.openSession("admin2")
+                .getAdministration()
+                .approveChange(change.id(), null)
+                .join();
     }
 
     private static void verifyStation(Browser browser) {

@@ -2,17 +2,12 @@ package io.interlock.cli.client;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
-import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.OrderStep;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
 import io.interlock.core.api.SwitchingOrder;
-import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.schedule.OrderCheck;
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.ScheduleReport;
-import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.protocol.codec.Json;
 import java.nio.file.Path;
@@ -22,8 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +30,6 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "orders", description = "List, store, run and hand over switching orders.")
 public final class OrdersCommand extends SteppingCommand {
-    /** Exceeds the operating time of a motor drive and two polls. */
-    private static final int MAX_STEP_WAIT_SECONDS = 40;
-
     private static final String APPROVAL_HELP = "A second operator must approve before the start.";
     private static final String PARTIAL_HELP = "Accept that the operator lacks authority for a later step.";
     private static final Table<SwitchingOrder> ORDERS = new Table<SwitchingOrder>()
@@ -133,7 +123,7 @@ public final class OrdersCommand extends SteppingCommand {
             @Option(names = "--override-justification", paramLabel = "TEXT", description = OVERRIDE_HELP) @Nullable
                     String justification) {
         return runWithSession(session -> {
-            int waitCount = 0;
+            boolean hasWaited = false;
             while (true) {
                 OrderCheck check = session.getOrders().checkOrder(orderId).join();
                 if (!isRunnable(check.report(), justification)) {
@@ -154,11 +144,10 @@ public final class OrdersCommand extends SteppingCommand {
                 if (lastStep != null && next.number() > lastStep) {
                     return ExitCode.OK;
                 }
-                if (isBlockedByCompletedStep(session, check, next.step()) && waitCount++ < MAX_STEP_WAIT_SECONDS) {
-                    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+                hasWaited = !hasWaited && check.permit() != null && waitForDrives(session, next.step());
+                if (hasWaited) {
                     continue;
                 }
-                waitCount = 0;
                 int exitCode = runStep(
                         session, next.number(), next.step(), next.needsOverride() ? justification : null, orderId);
                 if (exitCode != ExitCode.OK) {
@@ -166,21 +155,6 @@ public final class OrdersCommand extends SteppingCommand {
                 }
             }
         });
-    }
-
-    /** The command of a COMPLETED step can still be moving its device, as at a {@code single} point. */
-    private static boolean isBlockedByCompletedStep(Session session, OrderCheck check, ScheduleStep step) {
-        Permit permit = check.permit();
-        return permit != null
-                && permit.state() == PermitState.COMPLETED
-                && session
-                        .previewCommand(
-                                new WhatIfRequest(step.device(), step.action(), step.synchronize(), null, false))
-                        .join()
-                        .reasons()
-                        .stream()
-                        .anyMatch(reason -> reason.conflict() != null
-                                && reason.conflict().permitId().equals(permit.id()));
     }
 
     @Command(name = "hand-over", description = "Pass an order in progress to another operator.")

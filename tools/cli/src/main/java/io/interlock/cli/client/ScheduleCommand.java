@@ -49,6 +49,7 @@ public final class ScheduleCommand extends SteppingCommand {
                 return printReport(report);
             }
             for (ScheduleReport.StepResult result : report.steps()) {
+                waitForDrives(session, result.step());
                 int exitCode = runStep(
                         session,
                         firstStep - 1 + result.number(),

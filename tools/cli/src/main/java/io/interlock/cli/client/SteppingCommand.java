@@ -6,11 +6,14 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.schedule.OrderCheck;
 import io.interlock.core.api.schedule.ScheduleReport;
 import io.interlock.core.api.schedule.ScheduleStep;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +22,38 @@ abstract class SteppingCommand extends ClientCommand {
     static final String OVERRIDE_HELP =
             "Request an override for each step that needs one, and wait for a second user's approval.";
 
+    /** Exceeds the operating time of a motor drive and two polls. */
+    private static final int MAX_DRIVE_WAIT_SECONDS = 40;
+
     /** {@code permit} is the result from the field, or null if the step was refused. */
     private record ExecutedStep(
             int number, Decision decision, @Nullable Permit permit) {}
 
     static boolean isRunnable(ScheduleReport report, @Nullable String justification) {
         return report.executable() && (report.safe() || justification != null);
+    }
+
+    /**
+     * Waits while the drive of a COMPLETED command may still be moving, as at a {@code single} point, and refuses {@code step}.
+     * Returns whether it has waited.
+     */
+    static boolean waitForDrives(Session session, ScheduleStep step) {
+        int waitedSeconds = 0;
+        for (; waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlockedByCompletedCommand(session, step); waitedSeconds++) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+        return waitedSeconds > 0;
+    }
+
+    private static boolean isBlockedByCompletedCommand(Session session, ScheduleStep step) {
+        return session
+                .previewCommand(new WhatIfRequest(step.device(), step.action(), step.synchronize(), null, false))
+                .join()
+                .reasons()
+                .stream()
+                .flatMap(reason -> Stream.ofNullable(reason.conflict()))
+                .anyMatch(conflict ->
+                        session.getPermit(conflict.permitId()).join().state() == PermitState.COMPLETED);
     }
 
     private Decision submitStep(

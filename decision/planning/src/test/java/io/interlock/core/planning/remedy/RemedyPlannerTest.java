@@ -84,7 +84,8 @@ class RemedyPlannerTest {
         assertThat(remedy.advice())
                 .extracting(PlanNote::message)
                 .anyMatch(message -> message.contains("load DB"))
-                .anyMatch(message -> message.contains("on site"));
+                .anyMatch(message -> message.contains("on site"))
+                .noneMatch(message -> message.contains("portable earth"));
     }
 
     @Test

@@ -8,7 +8,6 @@ import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.replica.QueryClass;
 import io.interlock.server.http.routing.Route;
 import java.util.List;
@@ -58,16 +57,14 @@ final class CommissioningRoutes {
                                 exchange -> context.readState(exchange, state -> {
                                     String station = exchange.getParameter("station");
                                     state.requireStation(station);
-                                    return state.getCommissioning(station).getProgress(state.getModel());
+                                    return state.getCommissioningProgress(station);
                                 })));
     }
 
     private static List<StationCommissioning> listProgress(InterlockState state) {
         return state.getModel().getDefinition().stations().stream()
-                .map(station -> state.getCommissioning(station.id()))
-                .filter(Commissioning::isIec104)
-                .map(commissioning ->
-                        commissioning.getProgress(state.getModel()).withoutPoints())
+                .filter(station -> state.getCommissioning(station.id()).isIec104())
+                .map(station -> state.getCommissioningProgress(station.id()).withoutPoints())
                 .toList();
     }
 }

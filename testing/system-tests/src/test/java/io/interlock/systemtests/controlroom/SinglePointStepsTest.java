@@ -1,0 +1,123 @@
+package io.interlock.systemtests.controlroom;
+
+import static io.interlock.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.client.Session;
+import io.interlock.core.api.schedule.Schedule;
+import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.deployment.ChildProcess;
+import io.interlock.protocol.codec.Json;
+import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
+import io.interlock.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs steps on disconnectors with a {@code single} point, whose drive counts as moving after COMPLETED. Each test opens a
+ * line's ends, and then closes the earthing switch beside the first disconnector.
+ */
+@ExtendWith(ClusterLogReporter.class)
+class SinglePointStepsTest {
+    private static final List<String> LINES = List.of("L1", "L2", "L3");
+
+    @TempDir
+    private static Path directory;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        TestNetworkBuilder network = new TestNetworkBuilder().selectStation("A");
+        for (String line : LINES) {
+            network.addSource(line + ".G", line + ".g")
+                    .addBreaker(line + ".Q0", line + ".g", line + ".1", Position.OPEN)
+                    .addDisconnector(line + ".Q9", line + ".1", line + ".2", Position.CLOSED)
+                    .addDisconnector(line + ".Q1", line + ".2", line + ".3", Position.CLOSED)
+                    .addEarthingSwitch(line + ".Q8", line + ".2", Position.OPEN);
+        }
+        cluster = TestCluster.start(
+                directory,
+                network.buildDefinition(),
+                options -> options.withIec104Stations(1).withGateways(1));
+        List<Path> pointLists;
+        try (Stream<Path> files = Files.walk(directory)) {
+            pointLists = files.filter(file -> file.endsWith("points.csv")).toList();
+        }
+        for (Path file : pointLists) {
+            Files.writeString(file, Files.readString(file).replaceAll("(\\.Q[19]\"?,\"?)double", "$1single"));
+            assertThat(file).content().contains("single");
+        }
+        List<ChildProcess> processes = cluster.getLocalCluster().getProcesses().entrySet().stream()
+                .filter(entry -> !cluster.getReplicaIds().contains(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+        processes.forEach(ChildProcess::kill);
+        Session session = cluster.openSession("operator1");
+        waitUntil(() -> session.getStatus().join().freshStationCount() == 0);
+        processes.forEach(ChildProcess::restart);
+        waitUntil(() -> session.getStatus().join().freshStationCount() == 1);
+        cluster.updateField("/settings", "{'travelTimePercent': 1}");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void runsASchedule() throws IOException {
+        Path file = Files.write(directory.resolve("schedule.json"), Json.write(new Schedule(listSteps("L1"))));
+
+        assertThat(Cli.runSuccessfully("schedule", "run", file, "--cluster", directory))
+                .contains("3. CLOSE L1.Q8: COMPLETED");
+    }
+
+    @Test
+    void runsAnOrder() {
+        assertThat(Cli.runSuccessfully("orders", "run", createOrder("L2"), "--cluster", directory))
+                .contains("3. CLOSE L2.Q8: COMPLETED");
+    }
+
+    @Test
+    void runsAnOrderInTheConsole() {
+        try (Browser browser = new Browser()) {
+            browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
+            browser.openPage("orders?id=" + createOrder("L3"));
+            browser.clickButton("Start");
+            browser.runAllSteps();
+
+            assertThat(browser.getScriptErrors()).isEmpty();
+        }
+    }
+
+    private static String createOrder(String line) {
+        return cluster.openSession("operator1")
+                .getOrders()
+                .createOrder(line, listSteps(line), false, List.of())
+                .join()
+                .id();
+    }
+
+    private static List<ScheduleStep> listSteps(String line) {
+        return List.of(
+                new ScheduleStep(line + ".Q9", Action.OPEN, false, null),
+                new ScheduleStep(line + ".Q1", Action.OPEN, false, null),
+                new ScheduleStep(line + ".Q8", Action.CLOSE, false, null));
+    }
+}
