@@ -8,4 +8,4 @@
   after the wait.
 - **Cost:** `schedule run` sends one preview for each step. The test takes 2 min, because each of its runs waits for the operating time.
 - **Test:** The three tests of `SinglePointStepsTest` failed without the fix, and pass with it.
-- **Rerun:** RERUN
+- **Rerun:** The script held on a real cluster with `orders run` and with `schedule run`, and so did its control, in one run each.

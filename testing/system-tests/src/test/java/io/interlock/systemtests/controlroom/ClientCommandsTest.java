@@ -134,6 +134,19 @@ class ClientCommandsTest {
     }
 
     @Test
+    void sendsNoStepOfAScheduleTwiceUnderOneRequestId() throws IOException {
+        Files.writeString(directory.resolve("cycle.csv"), "device,action\nS12.132.D2B.Q0,open\nS12.132.D2B.Q0,close\n");
+        runCommand(0, "schedule run @cycle.csv --request-id cycle");
+        String decisions = runCommand(0, "decisions --device S12.132.D2B.Q0 --json");
+
+        assertThat(runCommand(1, "schedule run @cycle.csv --request-id cycle"))
+                .contains("An earlier run with this --request-id sent step 1");
+        assertThat(runCommand(0, "decisions --device S12.132.D2B.Q0 --json"))
+                .isEqualTo(decisions)
+                .contains("cycle-step-1", "cycle-step-2");
+    }
+
+    @Test
     void plansAnOutageUnderTags() throws IOException {
         Files.writeString(directory.resolve("unsafe.csv"), "Device;Action\nS1.132.L1.Q0;Open\nS1.132.L1.Q8;Close\n");
         assertThat(runCommand(1, "schedule run @unsafe.csv")).contains("2. CLOSE S1.132.L1.Q8: REFUSED");

@@ -82,6 +82,11 @@ abstract class ClientCommand implements Subcommand {
         return ++requestCount == 1 ? requestId : requestId + "-" + requestCount;
     }
 
+    /** Returns the key of the request {@code name}, for a command whose repetition may skip some of its requests. */
+    final String formatRequestId(String name) {
+        return requestId + "-" + name;
+    }
+
     /** Replaces what the user is told to do if the outcome is unknown. */
     final void setRecoveryHint(String hint) {
         recoveryHint = hint;

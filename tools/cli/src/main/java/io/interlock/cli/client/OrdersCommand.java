@@ -149,7 +149,12 @@ public final class OrdersCommand extends SteppingCommand {
                     continue;
                 }
                 int exitCode = runStep(
-                        session, next.number(), next.step(), next.needsOverride() ? justification : null, orderId);
+                        session,
+                        next.number(),
+                        next.step(),
+                        next.needsOverride() ? justification : null,
+                        orderId,
+                        check.report().networkVersion());
                 if (exitCode != ExitCode.OK) {
                     return exitCode;
                 }

@@ -55,7 +55,8 @@ public final class ScheduleCommand extends SteppingCommand {
                         firstStep - 1 + result.number(),
                         result.step(),
                         result.needsOverride() ? justification : null,
-                        null);
+                        null,
+                        report.networkVersion());
                 if (exitCode != ExitCode.OK) {
                     return exitCode;
                 }

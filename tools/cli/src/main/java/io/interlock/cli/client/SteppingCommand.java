@@ -11,7 +11,6 @@ import io.interlock.core.api.schedule.OrderCheck;
 import io.interlock.core.api.schedule.ScheduleReport;
 import io.interlock.core.api.schedule.ScheduleStep;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -57,9 +56,8 @@ abstract class SteppingCommand extends ClientCommand {
     }
 
     private Decision submitStep(
-            Session session, ScheduleStep step, @Nullable String overrideId, @Nullable String orderId) {
-        // A repeated run starts at another step, so it cannot reuse the keys of this one.
-        String requestId = UUID.randomUUID().toString();
+            Session session, int number, ScheduleStep step, @Nullable String overrideId, @Nullable String orderId) {
+        String requestId = formatRequestId("step-" + number + (overrideId == null ? "" : "-overridden"));
         setRecoveryHint(
                 "The last step, %s %s, has the requestId %s. Look for it in 'interlock decisions --json' before you continue."
                         .formatted(step.action().formatCommand(step.synchronize()), step.device(), requestId));
@@ -70,7 +68,8 @@ abstract class SteppingCommand extends ClientCommand {
 
     /** Returns the id of a new override of {@code refusal}, once it is approved or has ended. */
     private String obtainOverride(Session session, int number, Decision refusal, String justification) {
-        String overrideId = session.requestOverride(refusal.decisionId(), justification)
+        String overrideId = session.withRequestIds(() -> formatRequestId("step-" + number + "-override"))
+                .requestOverride(refusal.decisionId(), justification)
                 .join()
                 .id();
         TextFormats.formatVerdict("Step " + number + " needs an override:", refusal.reasons(), List.of())
@@ -82,11 +81,17 @@ abstract class SteppingCommand extends ClientCommand {
 
     /**
      * Dispatches {@code step}, as one of the order {@code orderId} if that is not null, and waits for its result. After the
-     * wait for an override, it checks the order's remaining steps again.
+     * wait for an override, it checks the order's remaining steps again. {@code checkedVersion} is the network version of
+     * the run's check.
      */
     final int runStep(
-            Session session, int number, ScheduleStep step, @Nullable String justification, @Nullable String orderId) {
-        Decision decision = submitStep(session, step, null, orderId);
+            Session session,
+            int number,
+            ScheduleStep step,
+            @Nullable String justification,
+            @Nullable String orderId,
+            long checkedVersion) {
+        Decision decision = submitStep(session, number, step, null, orderId);
         if (justification != null
                 && decision.permit() == null
                 && decision.reasons().stream().allMatch(Reason::allowsOverride)) {
@@ -97,7 +102,7 @@ abstract class SteppingCommand extends ClientCommand {
                     return printResult(check, result -> formatReport(result.report(), 0), false);
                 }
             }
-            decision = submitStep(session, step, overrideId, orderId);
+            decision = submitStep(session, number, step, overrideId, orderId);
         }
         if (decision.permit() == null) {
             return printResult(
@@ -108,11 +113,19 @@ abstract class SteppingCommand extends ClientCommand {
                     false);
         }
         Permit permit = session.awaitFieldResult(decision.permit().id()).join();
+        // Unlike an order, a schedule does not notice that a step of an earlier run has been undone, so it cannot
+        // continue.
+        boolean isEarlierRun = orderId == null && decision.replayed() && decision.networkVersion() < checkedVersion;
+        if (isEarlierRun) {
+            printDiagnostic(
+                    "An earlier run with this --request-id sent step %d, and this is its result. Nothing was sent now. To continue, use --from-step or a new --request-id."
+                            .formatted(number));
+        }
         String line = "%d. %s %s: %s".formatted(number, step.action(), step.device(), permit.state());
         return printResult(
                 new ExecutedStep(number, decision, permit),
                 result -> Stream.of(line),
-                permit.state() == PermitState.COMPLETED);
+                permit.state() == PermitState.COMPLETED && !isEarlierRun);
     }
 
     static Stream<String> formatReport(ScheduleReport report, int numberOffset) {
