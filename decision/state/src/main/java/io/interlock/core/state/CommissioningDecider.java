@@ -12,12 +12,10 @@ import java.util.stream.Stream;
 
 /** Decides the verification of points, and refuses commands at stations that are not commissioned. */
 final class CommissioningDecider {
-    private final DecisionContext context;
     private final InterlockState state;
     private final GridModel model;
 
     CommissioningDecider(DecisionContext context) {
-        this.context = context;
         state = context.state();
         model = state.getModel();
     }
