@@ -8,12 +8,14 @@ import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.http.ReplayRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,11 @@ public final class History implements AutoCloseable {
                 entries.stream().mapToLong(entry -> entry.bytes().length).sum());
     }
 
+    /** Records that the wall time of {@code networkVersion} may be earlier than that of its predecessor. */
+    public void addClockStep(long networkVersion) {
+        store.write(List.of(new Row(Keys.CLOCK_STEP.createKey(networkVersion), new byte[0])));
+    }
+
     /** Keeps {@code state} if a checkpoint is due, and deletes what exceeds the retention or the size limit. */
     public synchronized void offerCheckpoint(long networkVersion, long logTimeMs, byte[] state) {
         var lastCheckpoint = checkpointTimesByVersion.lastEntry();
@@ -132,6 +139,7 @@ public final class History implements AutoCloseable {
 
     private void deleteBeforeCheckpoint(long networkVersion) {
         store.deleteRange(Keys.CHECKPOINT_TIME.createKey(0), Keys.CHECKPOINT_TIME.createKey(networkVersion));
+        store.deleteRange(Keys.CLOCK_STEP.createKey(0), Keys.CLOCK_STEP.createKey(networkVersion));
         store.purgeRange(createKey(0, false), createKey(networkVersion, true));
         checkpointTimesByVersion.headMap(networkVersion).clear();
     }
@@ -173,11 +181,36 @@ public final class History implements AutoCloseable {
 
     /** Returns the last entry in {@code range} at or before {@code wallTimeMs}. If the wall clock stepped back over that time, it is one of several. */
     public ReplayRange.@Nullable Moment findMomentAtTime(long wallTimeMs, ReplayRange range) {
-        long laterVersion =
-                Bisection.findFirst(range.first().networkVersion(), range.last().networkVersion() + 1, version -> {
-                    ReplayRange.Moment moment = findMomentFrom(version);
-                    return moment == null || moment.wallTimeMs() > wallTimeMs;
-                });
+        List<Long> bounds = new ArrayList<>(List.of(range.first().networkVersion()));
+        long endVersion = range.last().networkVersion() + 1;
+        store.scan(
+                Keys.CLOCK_STEP.createKey(bounds.getFirst() + 1),
+                Keys.CLOCK_STEP.createKey(endVersion),
+                Order.ASCENDING,
+                row -> bounds.add(Keys.readNumber(row.key(), 0)));
+        bounds.add(endVersion);
+        return IntStream.range(1, bounds.size())
+                .mapToObj(index -> bisectMoments(wallTimeMs, bounds.get(index - 1), bounds.get(index)))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(ReplayRange.Moment::wallTimeMs)
+                        .thenComparingLong(ReplayRange.Moment::networkVersion))
+                .orElse(null);
+    }
+
+    /** Returns the last entry at or before {@code wallTimeMs} among versions with ascending wall times, or null. */
+    private ReplayRange.@Nullable Moment bisectMoments(long wallTimeMs, long startVersion, long endVersion) {
+        ReplayRange.Moment first = findMomentFrom(startVersion);
+        if (first == null || first.wallTimeMs() > wallTimeMs || first.networkVersion() >= endVersion) {
+            return null;
+        }
+        ReplayRange.Moment last = findMomentUntil(endVersion - 1);
+        if (last == null || last.wallTimeMs() <= wallTimeMs) {
+            return last;
+        }
+        long laterVersion = Bisection.findFirst(startVersion, endVersion, version -> {
+            ReplayRange.Moment moment = findMomentFrom(version);
+            return moment == null || moment.wallTimeMs() > wallTimeMs;
+        });
         return findMomentUntil(laterVersion - 1);
     }
 

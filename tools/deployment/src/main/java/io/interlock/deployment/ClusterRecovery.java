@@ -1,5 +1,7 @@
 package io.interlock.deployment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
 import io.interlock.archive.ReplicaStores;
@@ -18,6 +20,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Starts a new cluster incarnation when the majority's disks are lost. The incarnation is the wall time, because a
@@ -29,13 +33,18 @@ public final class ClusterRecovery {
 
     /** Creates the data directory of each of {@code replicas} from {@code backupFile}, and returns the incarnation. */
     public static long restoreBackup(Path backupFile, List<ReplicaConfiguration> replicas) {
-        List<String> ids =
-                replicas.stream().map(ReplicaConfiguration::id).sorted().toList();
+        // The file of a replica does not name those that were added later, so each supplies its own address.
+        Map<String, String> members = new TreeMap<>();
         for (ReplicaConfiguration replica : replicas) {
-            if (!ids.equals(List.copyOf(replica.peers().keySet()))) {
+            if (members.put(replica.id(), requireNonNull(replica.peers().get(replica.id()))) != null) {
+                throw new InvalidInputException("two configuration files are those of " + replica.id());
+            }
+        }
+        for (ReplicaConfiguration replica : replicas) {
+            if (!members.keySet().containsAll(replica.peers().keySet())) {
                 throw new InvalidInputException(
-                        "the peers of %s are %s, but the configuration files are those of %s; restore all replicas in one command"
-                                .formatted(replica.id(), replica.peers().keySet(), ids));
+                        "the peers of %s are %s, but the configuration files are those of %s; restore all replicas in one command, and delete a removed replica from peers"
+                                .formatted(replica.id(), replica.peers().keySet(), members.keySet()));
             }
             if (Files.exists(replica.dataDirectory())) {
                 throw new InvalidInputException(replica.dataDirectory()
@@ -45,7 +54,7 @@ public final class ClusterRecovery {
         long incarnation = System.currentTimeMillis();
         for (ReplicaConfiguration replica : replicas) {
             byte[] snapshot = restoreArchive(backupFile, replica.dataDirectory());
-            ReplicatedLogs.bootstrap(replica.createLogStorage(), replica.id(), incarnation, replica.peers(), snapshot);
+            ReplicatedLogs.bootstrap(replica.createLogStorage(), replica.id(), incarnation, members, snapshot);
         }
         return incarnation;
     }

@@ -49,13 +49,14 @@ public final class OrderStudies {
 
     /** Plans to undo all steps of an order that has yet to start, and otherwise those that may have moved their device. */
     public static Plan reverseOrder(InterlockState state, SwitchingOrder order) {
-        List<OrderStep> steps = order.operator() == null && order.state().isActive()
-                ? order.steps()
-                : order.steps().stream()
-                        .filter(step -> step.completion() == null
-                                ? mayStillMove(state, step)
-                                : step.completion().moved())
-                        .toList();
+        if (order.operator() == null && order.state().isActive()) {
+            return ScheduleReverser.reverseFutureSchedule(state, Schedule.of(order.steps()));
+        }
+        List<OrderStep> steps = order.steps().stream()
+                .filter(step -> step.completion() == null
+                        ? mayStillMove(state, step)
+                        : step.completion().moved())
+                .toList();
         if (steps.isEmpty()) {
             throw RejectedException.createConflict("Order " + order.id() + " has moved no device");
         }

@@ -16,7 +16,17 @@ public final class ScheduleReverser {
      * the schedule, of which any prefix may have run. {@code state} is not changed.
      */
     public static Plan reverseSchedule(InterlockState state, Schedule schedule) {
+        return reverseSchedule(state, new PlanBuilder(state), schedule);
+    }
+
+    /** As {@link #reverseSchedule}, from the positions that {@code schedule} will leave. */
+    static Plan reverseFutureSchedule(InterlockState state, Schedule schedule) {
         PlanBuilder plan = new PlanBuilder(state);
+        ScheduleChecker.resolveSteps(plan.getStudy(), schedule.steps()).forEach(plan.getStudy()::applyCommand);
+        return reverseSchedule(state, plan, schedule);
+    }
+
+    private static Plan reverseSchedule(InterlockState state, PlanBuilder plan, Schedule schedule) {
         PlanAssembler assembler = new PlanAssembler(state.getVersion(), plan);
         ReversalPlanner reversal =
                 new ReversalPlanner(plan, ScheduleChecker.resolveSteps(plan.getStudy(), schedule.steps()));

@@ -1,5 +1,6 @@
 package io.interlock.core.planning;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Decision;
@@ -16,6 +17,22 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OrderReversalTest {
+    @Test
+    void reversesAllStepsOfAnOrderBeforeItsStart() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addBreaker("Q0", "a", "b", Position.CLOSED)
+                .addDisconnector("Q9", "b", "c", Position.CLOSED)
+                .buildDefinition());
+        List<OrderStep> steps =
+                List.of(new OrderStep("Q0", Action.OPEN, false, null), new OrderStep("Q9", Action.OPEN, false, null));
+        SwitchingOrder order = (SwitchingOrder)
+                interlock.submitRequest("alice", new OrderRequest.CreateOrder(null, "test", steps, false, List.of()));
+
+        assertThat(OrderStudies.reverseOrder(interlock.getState(), order).steps())
+                .map(step -> step.action() + " " + step.device())
+                .containsExactly("CLOSE Q9", "CLOSE Q0");
+    }
+
     @Test
     void doesNotReverseAStepWhoseCommandFailed() {
         TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()

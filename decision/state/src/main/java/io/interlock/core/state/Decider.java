@@ -11,7 +11,6 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.core.state.supervision.OpenSwitches;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -105,9 +104,7 @@ public final class Decider {
         }
         requireGreaterIncarnation(restore.incarnation());
         emitEntry(restore);
-        if (state.getFormatLevel() < OpenSwitches.RESTORE_LEVEL) {
-            ReleaseDecider.createRestoreWithdrawal(state).ifPresent(this::emitEntry);
-        }
+        ReleaseDecider.createRestoreWithdrawal(state).ifPresent(this::emitEntry);
     }
 
     /** Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. */

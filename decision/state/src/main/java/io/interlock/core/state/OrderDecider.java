@@ -174,7 +174,7 @@ public final class OrderDecider {
                         .state()
                         .isActive())
                 .toList();
-        String reversedId = OrderRules.findReversedOrder(orders, steps);
+        String reversedId = OrderRules.findReversedOrder(context.state(), steps);
         SwitchingOrder order = new SwitchingOrder(
                 context.createId(IdType.ORDER),
                 request.title(),

@@ -2,12 +2,14 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.User;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
@@ -17,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides the release of tripped and switched-off devices for use by plans. */
@@ -25,11 +29,27 @@ final class ReleaseDecider {
 
     private ReleaseDecider() {}
 
-    /** Returns the entry that withdraws all releases, if there are any, for a format level at which a restore ends none. */
+    /**
+     * Returns the entry that follows a restore, if it needs one. It withdraws the releases that remain below format level 4, and
+     * each breaker that an order has yet to close: that order may have run in the lost entries, and the breaker may have tripped.
+     */
     static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state) {
-        List<String> devices = IntStream.range(0, state.getModel().getSwitchCount())
+        Set<String> pendingCloses = state.getOrders().getOrders().stream()
+                .filter(order -> order.state().isActive())
+                .flatMap(order -> order.steps().stream())
+                .filter(step -> step.completion() == null && step.action() == Action.CLOSE)
+                .map(OrderStep::device)
+                .collect(Collectors.toSet());
+        GridModel model = state.getModel();
+        List<String> devices = IntStream.range(0, model.getSwitchCount())
                 .mapToObj(state::findOpenSwitch)
-                .filter(opening -> opening != null && opening.releasedBy() != null)
+                .filter(opening -> opening != null
+                        && (opening.releasedBy() != null
+                                || (pendingCloses.contains(opening.device())
+                                        && opening.withdrawal() == null
+                                        && !opening.isUnreleasedTrip()
+                                        && model.getSwitchKind(model.getPoints().requireIndex(opening.device()))
+                                                .isLoadBreaking())))
                 .map(OpenSwitch::device)
                 .toList();
         Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");

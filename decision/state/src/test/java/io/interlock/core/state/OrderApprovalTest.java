@@ -13,6 +13,7 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.order.OrderRules;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OrderApprovalTest extends AbstractOrderTest {
@@ -29,6 +30,19 @@ class OrderApprovalTest extends AbstractOrderTest {
     }
 
     @Test
+    void requiresApprovalOfAStoredReversalOfAnOrderThatRanInPart() {
+        var steps = Stream.of("Q2", "Q1")
+                .map(device -> new OrderStep(device, Action.OPEN, false, null))
+                .toList();
+        String reversal = createOrder("alice", steps, false, List.of()).id();
+        String id = startApprovedOrder("Q1", "Q2");
+        runStep("alice", createStep(id, "Q1", Action.CLOSE));
+        interlock.submitRequest("alice", new OrderRequest.CancelOrder(null, id, null));
+
+        assertRejected("alice", new OrderRequest.StartOrder(null, reversal, false), "undoes the approved order");
+    }
+
+    @Test
     void requiresApprovalToUndoAStepThatEndsAfterTheCancellation() {
         String id = startApprovedOrder("Q1", "Q2");
         Decision step = (Decision) interlock.submitRequest("alice", createStep(id, "Q1", Action.CLOSE));
@@ -36,7 +50,7 @@ class OrderApprovalTest extends AbstractOrderTest {
         interlock.executeInField(step);
 
         assertThat(OrderRules.findReversedOrder(
-                        interlock.getState().getOrders(), List.of(new OrderStep("Q1", Action.OPEN, false, null))))
+                        interlock.getState(), List.of(new OrderStep("Q1", Action.OPEN, false, null))))
                 .isEqualTo(id);
     }
 

@@ -8,14 +8,17 @@ import static io.interlock.core.state.StateFixtures.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,23 @@ class PendingCommandTest {
 
         interlock.reportAcknowledgement(close, false, null);
         assertCloseHasEnded();
+    }
+
+    @Test
+    void completesAnOrderWhoseLastDeviceHadAPendingCommand() {
+        Decision close = completeCloseByAutoReclose();
+        interlock.changePoint("tie1", PointValue.CLOSED);
+        String id = ((SwitchingOrder) interlock.submitRequest(
+                        "bob",
+                        new Request.OrderRequest.CreateOrder(
+                                null, "test", List.of(new OrderStep("tie1", CLOSE, true, null)), false, List.of())))
+                .id();
+        interlock.submitRequest("bob", new Request.OrderRequest.StartOrder(null, id, false));
+        assertThat(interlock.getState().getOrders().findOrder(id).state()).isEqualTo(SwitchingOrder.State.IN_PROGRESS);
+
+        interlock.reportAcknowledgement(close, false, null);
+
+        assertThat(interlock.getState().getOrders().findOrder(id).state()).isEqualTo(SwitchingOrder.State.COMPLETED);
     }
 
     @Test

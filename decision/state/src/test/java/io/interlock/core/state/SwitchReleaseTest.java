@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
@@ -22,12 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Station A has the breaker A0. Station B has the breaker B0 and the disconnector B9. */
 class SwitchReleaseTest {
-    private final TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
-            .addBreaker("A0", "a1", "a2", Position.CLOSED)
-            .selectStation("B")
-            .addBreaker("B0", "b1", "b2", Position.CLOSED)
-            .addDisconnector("B9", "b2", "b3", Position.CLOSED)
-            .buildDefinition());
+    private final TestInterlock interlock = new TestInterlock(createModel(Position.CLOSED));
 
     @Test
     void keepsAReleaseThroughASnapshotAndAFailoverUntilTheDeviceMoves() {
@@ -131,6 +128,32 @@ class SwitchReleaseTest {
     }
 
     @Test
+    void needsAReleaseAfterARestoreForABreakerThatAStoredOrderMayHaveClosed() {
+        interlock.executeInField(interlock.requestAndDispatch("A0", Action.OPEN));
+        interlock.executeInField(interlock.requestAndDispatch("B0", Action.OPEN));
+        interlock.submitRequest(
+                "alice",
+                new Request.OrderRequest.CreateOrder(
+                        null, "Return", List.of(new OrderStep("A0", Action.CLOSE, false, null)), false, List.of()));
+
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+
+        assertThat(findOpenSwitch("A0").withdrawal()).isNotNull();
+        assertThat(findOpenSwitch("B0").withdrawal()).isNull();
+    }
+
+    @Test
+    void keepsTheWithdrawalOfADisconnectorThatBecomesNormallyOpen() {
+        interlock.changePoint("B9", PointValue.OPEN);
+        submitRelease("alice", true, null, "B9");
+
+        interlock.approveChange(interlock.proposeModel(createModel(Position.OPEN)));
+        interlock.connectStations();
+
+        assertThat(findOpenSwitch("B9")).extracting(OpenSwitch::withdrawal).isNotNull();
+    }
+
+    @Test
     void needsAReleaseButRaisesNoTripForABreakerThatARestoreFindsOpen() {
         interlock.createChangeReport("A0", PointValue.OPEN);
         interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
@@ -142,6 +165,15 @@ class SwitchReleaseTest {
         assertThat(findOpenSwitch("A0").cause()).isEqualTo(OpenSwitch.Cause.UNRECORDED);
         assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
         assertThat(findOpenSwitch("B0").cause()).isEqualTo(OpenSwitch.Cause.TRIPPED);
+    }
+
+    private static ModelDefinition createModel(Position disconnectorPosition) {
+        return new TestNetworkBuilder()
+                .addBreaker("A0", "a1", "a2", Position.CLOSED)
+                .selectStation("B")
+                .addBreaker("B0", "b1", "b2", Position.CLOSED)
+                .addDisconnector("B9", "b2", "b3", disconnectorPosition)
+                .buildDefinition();
     }
 
     private Resource submitRelease(String user, boolean withdraw, Long networkVersion, String... devices) {

@@ -29,8 +29,13 @@ public final class ArchiveWriter implements RecordLookup {
     private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
     private volatile long writtenVersion;
 
+    /** The first entry after a start counts as a step of the clock, because the time of its predecessor is unknown. */
+    private long writtenWallTimeMs = Long.MAX_VALUE;
+
     private record AppliedEntry(
-            History.Item historyItem, @Nullable ArchiveEntry archiveEntry) {}
+            History.Item historyItem,
+            long wallTimeMs,
+            @Nullable ArchiveEntry archiveEntry) {}
 
     public ArchiveWriter(Archive archive, History history) {
         this.archive = archive;
@@ -38,8 +43,8 @@ public final class ArchiveWriter implements RecordLookup {
     }
 
     /** Queues an entry. If the disk has fallen too far behind, the caller writes the backlog itself. */
-    public void enqueueEntry(History.Item historyItem, @Nullable ArchiveEntry archiveEntry) {
-        backlog.add(new AppliedEntry(historyItem, archiveEntry));
+    public void enqueueEntry(History.Item historyItem, long wallTimeMs, @Nullable ArchiveEntry archiveEntry) {
+        backlog.add(new AppliedEntry(historyItem, wallTimeMs, archiveEntry));
         if (backlogBytes.addAndGet(historyItem.bytes().length) > MAX_BACKLOG_BYTES) {
             writeBacklog();
         }
@@ -65,6 +70,12 @@ public final class ArchiveWriter implements RecordLookup {
                     .map(AppliedEntry::archiveEntry)
                     .filter(Objects::nonNull)
                     .toList());
+            for (AppliedEntry entry : batch) {
+                if (entry.wallTimeMs() < writtenWallTimeMs) {
+                    history.addClockStep(entry.historyItem().networkVersion());
+                }
+                writtenWallTimeMs = entry.wallTimeMs();
+            }
             history.append(batch.stream().map(AppliedEntry::historyItem).toList());
             batch.forEach(entry ->
                     backlogBytes.addAndGet(-backlog.remove().historyItem().bytes().length));

@@ -190,7 +190,8 @@ public final class CommittedState implements Executor {
             archivedVersion = version;
             unwrittenRecords.addRecords(version, effects);
         }
-        archiveWriter.enqueueEntry(History.Item.ofEntry(version, encoded.bytes()), archiveEntry);
+        archiveWriter.enqueueEntry(
+                History.Item.ofEntry(version, encoded.bytes()), encoded.entry().wallTimeMs(), archiveEntry);
         unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
         if (effects.modelChanged() || encoded.entry().content() instanceof EntryContent.Setups) {
             snapshotDueLogTimeMs = state.getLogTimeMs() + MODEL_SNAPSHOT_DELAY_MS;

@@ -3,6 +3,8 @@ package io.interlock.systemtests.promises;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.client.ServiceStatus;
 import io.interlock.core.api.Decision;
 import io.interlock.core.model.Action;
@@ -73,6 +75,10 @@ class StorageFailureTest {
                     backupFile);
             cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).kill());
             cluster.getReplicaIds().forEach(id -> FileAccess.deleteRecursively(directory.resolve(id + "/data")));
+            // The file of a replica does not name those that were added later.
+            ObjectNode oldest = (ObjectNode) Json.read(directory.resolve("r2/replica.json"), JsonNode.class);
+            ((ObjectNode) oldest.get("peers")).remove("r3");
+            Files.write(directory.resolve("r2/replica.json"), Json.write(oldest));
             // After a restore, only the archive holds the decision.
             ClusterRecovery.restoreBackup(
                     backupFile,

@@ -132,9 +132,8 @@ public final class OrderRules {
     public static @Nullable String findApprovalDefect(OrderContext state, SwitchingOrder order) {
         User approver = order.approver() == null ? null : state.findUser(order.approver());
         if (approver == null) {
-            String reversedId = order.state() == SwitchingOrder.State.READY
-                    ? findReversedOrder(state.getOrders(), order.steps())
-                    : null;
+            String reversedId =
+                    order.state() == SwitchingOrder.State.READY ? findReversedOrder(state, order.steps()) : null;
             return reversedId == null
                     ? null
                     : "It undoes the approved order " + reversedId + ", so another operator must approve it.";
@@ -155,7 +154,7 @@ public final class OrderRules {
     }
 
     /** Returns the id of the approved order whose movements are all that {@code steps} undo in the end, or null. */
-    public static @Nullable String findReversedOrder(OrderTable orders, List<OrderStep> steps) {
+    public static @Nullable String findReversedOrder(OrderContext state, List<OrderStep> steps) {
         Map<String, Action> firstActions = new HashMap<>();
         Map<String, Action> lastActions = new HashMap<>();
         for (OrderStep step : steps) {
@@ -165,14 +164,23 @@ public final class OrderRules {
         Set<String> orderIds = new HashSet<>();
         for (Map.Entry<String, Action> first : firstActions.entrySet()) {
             if (first.getValue() == lastActions.get(first.getKey())) {
-                SwitchMark.ApprovedMove move = orders.getMark(first.getKey()).approvedMove();
-                if (move == null || move.action() == first.getValue()) {
+                SwitchMark.ApprovedMove move =
+                        state.getOrders().getMark(first.getKey()).approvedMove();
+                if (move != null && move.action() != first.getValue()) {
+                    orderIds.add(move.orderId());
+                } else if (needsMovement(state, first.getKey(), first.getValue())) {
                     return null;
                 }
-                orderIds.add(move.orderId());
             }
         }
         return orderIds.size() == 1 ? orderIds.iterator().next() : null;
+    }
+
+    /** Returns false if {@code device} may be in the position of {@code action}, as after an order that ran only in part. */
+    private static boolean needsMovement(OrderContext state, String device, Action action) {
+        int point = findSwitch(state, device);
+        return point == IdIndex.ABSENT
+                || state.getTopology().getReading(point) == (action == Action.CLOSE ? Reading.OPEN : Reading.CLOSED);
     }
 
     /**

@@ -81,6 +81,7 @@ public final class OrderTracker {
                     .filter(mark -> OrderRules.findSwitch(state, mark.device()) == IdIndex.ABSENT)
                     .forEach(mark -> table.storeMark(new SwitchMark(mark.device())));
         }
+        permits.takeDevicesOfEndedCommands().forEach(this::visitDevice);
         if (!table.getStartedIds().isEmpty()) {
             transaction.getEvents().forEach(this::applyEvent);
             transaction.getReportedChanges().forEach(change -> visitPoint(change.point()));

@@ -31,6 +31,7 @@ public final class OpenSwitches {
         PointHistory history = supervision.points.getHistory(device);
         Movement movement = history.lastMovement();
         if (definition.normalPosition() == Position.OPEN
+                && withdrawal == null
                 && (movement == null || !definition.kind().isLoadBreaking())) {
             return null;
         }

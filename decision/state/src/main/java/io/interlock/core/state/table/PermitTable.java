@@ -18,6 +18,7 @@ import io.interlock.core.state.log.PermitRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,6 +41,9 @@ public final class PermitTable {
     private final Quota quota;
     /** For each station, the device of each dispatched command. A stored list is never modified. */
     private final Int2ObjectOpenHashMap<IntList> devicesInField;
+
+    /** Empty between entries, so neither a copy nor a snapshot has it. */
+    private final List<String> devicesOfEndedCommands = new ArrayList<>();
 
     PermitTable(VersionedTopology grid) {
         this(grid, createTimedTable(grid.getModel()), new Quota(LIMITS), new Int2ObjectOpenHashMap<>());
@@ -101,6 +105,13 @@ public final class PermitTable {
             }
         }
         return table;
+    }
+
+    /** Returns and forgets the devices whose command has ended after its permit, which emits no event. */
+    public List<String> takeDevicesOfEndedCommands() {
+        List<String> devices = List.copyOf(devicesOfEndedCommands);
+        devicesOfEndedCommands.clear();
+        return devices;
     }
 
     public int size() {
@@ -385,6 +396,9 @@ public final class PermitTable {
             permits.putValue(tracked);
             grid.getTopology().putOutstanding(tracked.toOutstanding(command));
         } else {
+            if (previous != null && !previous.getPermit().state().isOutstanding()) {
+                devicesOfEndedCommands.add(permit.device());
+            }
             permits.removeValue(permit.id());
             grid.getTopology().removeOutstanding(command.device(), permit.id());
         }
