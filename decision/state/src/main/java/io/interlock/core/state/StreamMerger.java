@@ -122,6 +122,13 @@ final class StreamMerger {
         return discardedMs != Long.MIN_VALUE && (applied == null || applied.logTimeMs() <= discardedMs);
     }
 
+    List<String> listUnloggedDevices() {
+        return unloggedMovementsBySwitch.entrySet().stream()
+                .filter(entry -> entry.getValue().hasUnloggedMovement())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Returns true if {@code gateway} has reported every change since the last logged watermark. */
     boolean coversGap(String gateway) {
         Watermark applied = station.getAppliedStream().watermark();

@@ -77,6 +77,7 @@ final class TelemetryFilter {
         for (StationReport report : batch.standbyReports()) {
             if (stationIds.findIndex(report.station()) != IdIndex.ABSENT && trimmer.isWellFormed(report)) {
                 progress.getMerger(report.station()).addStandbyReport(gateway, report, logTimeMs);
+                progress.addUnloggedReport(gateway, report);
                 report.commands().forEach(command -> addStandbyCommand(report, command));
             }
         }
@@ -110,7 +111,8 @@ final class TelemetryFilter {
             emitEntry(List.of(), List.of());
         }
         emitSkippedChanges();
-        return new TelemetryResult(List.copyOf(snapshotRequests), trimmer.getProblems());
+        return new TelemetryResult(
+                List.copyOf(snapshotRequests), trimmer.getProblems(), progress.listUnloggedDevices(gateway));
     }
 
     /**
@@ -159,6 +161,8 @@ final class TelemetryFilter {
             }
             merger.markLogged(gateway, accepted, hasGap, logTimeMs);
             updatedMergers.add(merger);
+        } else {
+            progress.addUnloggedReport(gateway, report);
         }
     }
 

@@ -1,9 +1,11 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.telemetry.StationReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +19,7 @@ final class TelemetryProgress {
     private final Map<String, Set<String>> dueSnapshotsByGateway = new HashMap<>();
     private final Map<String, Map<String, DeferredSnapshot>> deferredSnapshotsByGateway = new HashMap<>();
     private final Map<String, BridgedGap> gapsByStation = new HashMap<>();
+    private final Map<String, Set<StreamMerger>> unloggedMergersByGateway = new HashMap<>();
 
     /** The model and the settings under which the deferred snapshots were classified. */
     private List<?> catalogKey = List.of();
@@ -29,6 +32,24 @@ final class TelemetryProgress {
     /** {@code station} must be in the model. */
     StreamMerger getMerger(String station) {
         return mergersByStation.computeIfAbsent(station, absent -> new StreamMerger(state, station, termStart));
+    }
+
+    /** Records that only the station's merger has read {@code report}. */
+    void addUnloggedReport(String gateway, StationReport report) {
+        if (!report.changes().isEmpty()) {
+            getUnloggedMergers(gateway).add(getMerger(report.station()));
+        }
+    }
+
+    /** Returns the switches with a movement that the log lacks, at the stations of which {@code gateway} has unlogged reports. */
+    List<String> listUnloggedDevices(String gateway) {
+        List<String> devices = new ArrayList<>();
+        getUnloggedMergers(gateway).removeIf(merger -> !devices.addAll(merger.listUnloggedDevices()));
+        return List.copyOf(devices);
+    }
+
+    private Set<StreamMerger> getUnloggedMergers(String gateway) {
+        return unloggedMergersByGateway.computeIfAbsent(gateway, absent -> new LinkedHashSet<>());
     }
 
     /** Returns the mutable map of the snapshots of {@code gateway} that wait behind a gap, by station. */

@@ -16,7 +16,6 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +41,7 @@ class StreamMergerTest {
     private final class Gateway {
         private final String id;
         private final List<PointChange> changes = new ArrayList<>();
+        private List<String> unloggedDevices = List.of();
         private long epoch;
         private long sequence;
         private PointValue value = PointValue.CLOSED;
@@ -116,7 +116,7 @@ class StreamMergerTest {
                     interlock.createWatermark(0)));
             changes.clear();
             boolean isFollowed = equals(followed);
-            interlock
+            unloggedDevices = interlock
                     .getDecider()
                     .decideTelemetry(new TelemetryBatch(
                             id,
@@ -125,7 +125,8 @@ class StreamMergerTest {
                             List.of(),
                             false,
                             isFollowed ? Set.of("A") : Set.of(),
-                            isFollowed ? List.of() : reports));
+                            isFollowed ? List.of() : reports))
+                    .unloggedDevices();
         }
     }
 
@@ -164,12 +165,15 @@ class StreamMergerTest {
 
     @Test
     void recordsATripOfTheStandbyIfTheLeaderChangesBeforeTheTakeover() {
-        second.addReclosedTrip(false).sendChanges();
+        List<PointChange> sent = List.copyOf(second.addReclosedTrip(false).changes);
+        second.sendChanges();
+        assertThat(second.unloggedDevices).containsExactly("B1");
         interlock.startTerm(0);
+        second.changes.addAll(sent);
+        second.sendChanges();
         second.takeOver();
-        List<Action> movements = listMovements();
-
-        KnownBugs.expectFailure("history-2", () -> assertThat(movements).containsExactly(Action.OPEN, Action.CLOSE));
+        assertThat(listMovements()).containsExactly(Action.OPEN, Action.CLOSE);
+        assertThat(second.unloggedDevices).isEmpty();
     }
 
     @Test

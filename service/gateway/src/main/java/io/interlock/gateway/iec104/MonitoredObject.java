@@ -141,6 +141,13 @@ final class MonitoredObject {
         return needsPoll;
     }
 
+    /** Applies the {@code timeTag} of the next event. Only a switch's counts, because measurements may have their own queue. */
+    void applyTimeTag(long timeTag, RequestSender clock, long nowNs) {
+        if (point.type().isSwitch()) {
+            station.applyTimeTag(getCommonAddress(), timeTag, clock, nowNs);
+        }
+    }
+
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue, long nowNs) {
         boolean wasChange = latestEvent.isChange();
