@@ -7,9 +7,10 @@
 - **Fix:** Executes of one device and action get distinct deadlines, which are only ever shortened. A logged refusal removes its frames. An
   unlogged rejection does not, because an earlier leader may have dispatched the request. A synchronized close never takes frames at the
   command address.
-- **Cost:** 1 ms of the delivery window for each colliding execute. No format or protocol change. A delivery still has no request id: an API
-  command with the device, action and exact deadline of an undecided execute is sent with that execute's frames, and confirms it. That
-  movement was dispatched, and cannot bypass the synchro-check relay. This case is known from the source only.
+- **Cost:** 1 ms of the delivery window for each colliding execute.
+- **Second fix:** An API command with the device, action and exact deadline of an undecided execute was still sent with that execute's
+  frames, and confirmed it. From format level 4 a delivery says whether it comes from the API.
+  `ProxyRequestMatchingTest.commandOfTheApiNeverTakesTheFramesOfAnExecute` failed without that and passes with it.
 - **Test:** `ProxyRequestMatchingTest.outstationGetsTheDispatchedExecuteInsteadOfARefusedOne` failed without the fix and passes with it.
   `ExecutedCommandsTest` covers the two addresses.
 - **Rerun:** The case and its control held on a real cluster, in one run each.

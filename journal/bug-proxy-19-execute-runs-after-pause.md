@@ -10,3 +10,6 @@
 - **Test:** `ProxyRequestMatchingTest.executeExpiresDuringAPauseThatASecondStallFollows` failed without the fix and passes with it. Its
   first version, with only a switch command, also passed without the fix; the relayed command in it shows the bug.
 - **Rerun:** The case and its control held on a real cluster, in one run each.
+- **Later:** That test failed again when other changes altered its order of messages. The leader had no watermark from after the pause yet,
+  so it dispatched the expired execute. Nothing was sent, but the SCADA got a positive confirmation and a negative termination. The gateway
+  now gives an execute that has already expired a deadline that every watermark exceeds.

@@ -5,6 +5,8 @@
 - **Cause:** `RequestRelay` and `DataTransfer` each tracked one interrogation, which the next one replaced after 2 s of silence.
 - **Fix:** `InterrogationRoutes` and `DataTransfer` track open interrogations by common address and qualifier.
 - **Cost:** Connections with equal unterminated interrogations all get the data. If the RTU never terminates an unlisted address and
-  includes it in polls, that data is relayed too. A later interrogation removes a route that is over 60 s old.
+  includes it in polls, that data is relayed too. A later interrogation removes a route that has had no response for 60 s.
+  The first fix counted those 60 s from the request, which lost the termination of a longer reply
+  (`SystemAsduRelayTest.replyThatLastsOverAMinuteKeepsItsTermination`). The extra data cannot be avoided, because it names no request.
 - **Test:** `ProxyRequestMatchingTest.slowReplyGoesToItsInterrogation` failed without the fix and passes with it.
 - **Rerun:** The case and its control held on a real cluster, in one run each.

@@ -8,6 +8,7 @@ import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.metrics.ProxyMetrics;
+import io.interlock.gateway.proxy.EventLogClient;
 import io.interlock.gateway.proxy.ProxyClient;
 import io.interlock.gateway.proxy.ScadaProxy;
 import io.interlock.gateway.uplink.DiagnosisReporter;
@@ -33,10 +34,15 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
         this.environment = environment;
         Iec104Configuration.Proxy settings = configuration.proxy();
         if (settings != null) {
-            ProxyClient client = new ProxyClient(uplink, diagnoses, settings.user());
+            ProxyClient client = new ProxyClient(
+                    uplink, diagnoses, settings.user(), environment.random().nextLong());
             uplink.addListener(client);
+            // Precedes the activation client, so that the leader confirms the subscription before it activates this
+            // gateway.
+            EventLogClient eventLogs = new EventLogClient(uplink, environment.random());
+            uplink.addListener(eventLogs);
             proxyEnvironment = new ScadaProxy.Environment(
-                    settings, client, ProxyMetrics.register(environment.registry()), environment.random());
+                    settings, client, eventLogs, ProxyMetrics.register(environment.registry()), environment.random());
         }
         activationClient = new ActivationClient(uplink);
         uplink.addListener(activationClient);

@@ -28,7 +28,7 @@ public interface ConnectionListener {
     /** Receives every ASDU. {@code isOwnResponse} is true if it answers a request that the gateway originated. */
     default void onAsdu(byte[] asdu, boolean isOwnResponse) {}
 
-    /** Receives each delivery of a command that names this connection's epoch, and returns its frames if a SCADA sent it. */
+    /** Receives each delivery for this connection's epoch that may come from a SCADA, and returns its frames if it does. */
     default @Nullable CommandFrames onCommand(FieldCommand command) {
         return null;
     }

@@ -54,6 +54,10 @@ final class DataTransfer {
     private final Map<InterrogationKey, Integer> openInterrogationCounts = new LinkedHashMap<>();
 
     private @Nullable Asdu waitingInterrogation;
+
+    /** True while another master waits for the response to the deactivation of its running interrogation. */
+    private boolean isDeactivating;
+
     private long lastReplyActivityNs;
     private boolean hasRelayedInterrogation;
     private long relayedSendTimeNs;
@@ -176,6 +180,10 @@ final class DataTransfer {
         }
     }
 
+    void recordRelayedDeactivation() {
+        isDeactivating = true;
+    }
+
     /** Call it after each command, frame and timer. */
     void sendDueRequests(long nowNs) {
         commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));
@@ -243,7 +251,16 @@ final class DataTransfer {
 
     /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
     private boolean acceptInterrogationResponse(Asdu response, long nowNs) {
-        boolean isLast = response.isRejection() || response.cause() == Cause.ACTIVATION_TERMINATION;
+        if (isDeactivating && Cause.answersDeactivation(response.cause())) {
+            isDeactivating = false;
+            if (response.isRejection()) {
+                // The interrogation continues.
+                return false;
+            }
+        }
+        boolean isLast = response.isRejection()
+                || response.cause() == Cause.ACTIVATION_TERMINATION
+                || response.cause() == Cause.DEACTIVATION_CONFIRMATION;
         // Nothing marks the last common address that answers a broadcast. A first poll must wait for all of them.
         boolean endsBroadcast =
                 relayedInterrogation != null && relayedInterrogation.isBroadcast() && !pollersByCommonAddress.isEmpty();
@@ -352,9 +369,13 @@ final class DataTransfer {
     }
 
     private boolean isRelayedReply(int commonAddress, int qualifier) {
-        return relayedInterrogation != null
-                && relayedInterrogation.commonAddress() == commonAddress
-                && relayedInterrogation.objects().getFirst().value() == qualifier;
+        if (relayedInterrogation == null || relayedInterrogation.commonAddress() != commonAddress) {
+            return false;
+        }
+        // A private qualifier has no cause of its own.
+        int relayedQualifier = relayedInterrogation.objects().getFirst().value();
+        return relayedQualifier == qualifier
+                || (!Cause.isInterrogated(relayedQualifier) && Cause.isInterrogated(qualifier));
     }
 
     private static boolean isCommandedByGateway(ConfiguredStation station, Asdu response) {

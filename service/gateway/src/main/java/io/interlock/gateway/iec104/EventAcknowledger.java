@@ -32,6 +32,8 @@ final class EventAcknowledger {
     private long firstUnreportedFrameIndex = NO_FRAME;
     private long firstUnreportedTimeNs;
     private boolean isAwaitingCommit;
+    private long ownLimit;
+    private long listenerLimit = NO_FRAME;
 
     EventAcknowledger(
             LinkLayer link,
@@ -47,7 +49,7 @@ final class EventAcknowledger {
         link.limitAcknowledgement(0);
     }
 
-    /** Call it after the monitors have processed each I-frame, and before anything is sent. */
+    /** Call it after the monitors and the connection's listener have processed each I-frame. */
     void acceptFrame(long nowNs) {
         boolean hasChange = false;
         for (StationMonitor monitor : monitors) {
@@ -61,6 +63,12 @@ final class EventAcknowledger {
             }
         }
         updateLimit(nowNs);
+    }
+
+    /** Also withholds the acknowledgement of all but the first {@code frameCount} I-frames. */
+    void setListenerLimit(long frameCount) {
+        listenerLimit = frameCount;
+        link.limitAcknowledgement(Math.min(ownLimit, listenerLimit));
     }
 
     /** Returns true if the station may be unable to send, because it waits for an acknowledgement. */
@@ -85,8 +93,8 @@ final class EventAcknowledger {
         while (!changeFrameIndexes.isEmpty() && changeFrameIndexes.getFirst() < firstWithheldIndex) {
             changeFrameIndexes.removeFirst();
         }
-        link.limitAcknowledgement(
-                changeFrameIndexes.isEmpty() ? link.getReceivedCount() : changeFrameIndexes.getFirst());
+        ownLimit = changeFrameIndexes.isEmpty() ? link.getReceivedCount() : changeFrameIndexes.getFirst();
+        link.limitAcknowledgement(Math.min(ownLimit, listenerLimit));
         if (!isAwaitingCommit
                 && firstUnreportedFrameIndex != NO_FRAME
                 && (link.isAcknowledgementDue() || nowNs - firstUnreportedTimeNs >= REPORT_DELAY_NS)) {

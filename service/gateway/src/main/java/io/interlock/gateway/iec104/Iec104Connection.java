@@ -110,8 +110,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         byte[] asduBytes = link.receiveFrame(payload, nowNs);
         if (asduBytes != null) {
             boolean isOwnResponse = acceptAsdu(asduBytes, nowNs);
-            acknowledger.acceptFrame(nowNs);
             listener.onAsdu(asduBytes, isOwnResponse);
+            acknowledger.acceptFrame(nowNs);
         } else if (!wasStarted && link.isStarted()) {
             startStations(nowNs);
             listener.onStart();
@@ -124,7 +124,10 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         FieldCommand command = delivery.command();
         // Any other command belongs to the other gateway's connection, or to one that has ended.
         if (command.stationEpoch() == epoch && command.incarnation() == cluster.incarnation()) {
-            transfer.submitCommand(command, delivery.getOperatingTimeBoundMs(), listener.onCommand(command));
+            transfer.submitCommand(
+                    command,
+                    delivery.getOperatingTimeBoundMs(),
+                    delivery.isFromApi() ? null : listener.onCommand(command));
             transfer.sendDueRequests(nowNs);
         }
     }
@@ -177,11 +180,23 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public long getReceivedCount() {
+        return link.getReceivedCount();
+    }
+
+    @Override
+    public void limitAcknowledgement(long frameCount) {
+        acknowledger.setListenerLimit(frameCount);
+    }
+
+    @Override
     public void relayAsdu(byte[] asdu) {
         runIfOpen(() -> {
             Asdu request = AsduCodec.decodeAsdu(asdu);
             if (request != null && request.type() == AsduType.C_RD_NA_1) {
                 transfer.recordRelayedRead(request);
+            } else if (request != null && request.type() == AsduType.C_IC_NA_1) {
+                transfer.recordRelayedDeactivation();
             }
             link.sendAsdu(asdu, loop.getMonotonicTimeNs());
         });

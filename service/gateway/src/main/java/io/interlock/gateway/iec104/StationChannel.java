@@ -13,6 +13,12 @@ public interface StationChannel {
     /** Returns the number of sent ASDUs that occupy the window k. */
     int getUnacknowledgedCount();
 
+    /** Returns the number of ASDUs that the outstation has sent on this connection. */
+    long getReceivedCount();
+
+    /** Acknowledges at most the first {@code frameCount} ASDUs, unless t2 forces more. */
+    void limitAcknowledgement(long frameCount);
+
     void relayAsdu(byte[] asdu);
 
     /**

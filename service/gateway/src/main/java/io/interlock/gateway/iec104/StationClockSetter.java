@@ -41,6 +41,6 @@ final class StationClockSetter {
 
     /** Returns true if {@code response} answers a request of this object. */
     boolean acceptResponse(Asdu response) {
-        return unconfirmedCommonAddresses.remove(response.commonAddress());
+        return response.cause() != Cause.SPONTANEOUS && unconfirmedCommonAddresses.remove(response.commonAddress());
     }
 }

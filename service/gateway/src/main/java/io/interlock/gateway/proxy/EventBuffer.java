@@ -1,20 +1,31 @@
 package io.interlock.gateway.proxy;
 
+import io.interlock.protocol.gateway.EventLog;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 
 /** The events that no SCADA connection has acknowledged. A connection that starts gets them first. */
 final class EventBuffer {
     /** The number of information objects that are always retained. */
-    static final int CAPACITY = 10_000;
+    static final int CAPACITY = EventLog.CAPACITY;
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private int objectCount;
+    private long lastSequence;
 
-    /** An ASDU for the SCADA, with its position among the events, or {@link #UNBUFFERED}. */
-    record Entry(RawAsdu asdu, long sequence) {
+    /**
+     * An ASDU for the SCADA, with its position among the events, or {@link #UNBUFFERED}.
+     *
+     * @param isInherited true if an earlier connection to the outstation received it
+     */
+    record Entry(RawAsdu asdu, long sequence, boolean isInherited) {
         static final long UNBUFFERED = 0;
+
+        Entry(RawAsdu asdu, long sequence) {
+            this(asdu, sequence, false);
+        }
 
         int countObjects() {
             return Math.max(1, asdu.getObjectCount());
@@ -24,12 +35,40 @@ final class EventBuffer {
     /** Returns the number of old objects that were dropped for {@code entry}. */
     int addEntry(Entry entry) {
         entries.add(entry);
+        lastSequence = entry.sequence();
         objectCount += entry.countObjects();
         int previousCount = objectCount;
         while (objectCount - entries.getFirst().countObjects() >= CAPACITY) {
             objectCount -= entries.removeFirst().countObjects();
         }
         return previousCount - objectCount;
+    }
+
+    /** Inserts the events of earlier connections, renumbers all entries, and returns the number of dropped objects. */
+    int prependEvents(List<byte[]> asdus) {
+        List<Entry> laterEntries = List.copyOf(entries);
+        removeEntries(lastSequence);
+        int droppedCount = 0;
+        for (byte[] asdu : asdus) {
+            droppedCount += addEntry(new Entry(new RawAsdu(asdu), lastSequence + 1, true));
+        }
+        for (Entry entry : laterEntries) {
+            droppedCount += addEntry(new Entry(entry.asdu(), lastSequence + 1));
+        }
+        return droppedCount;
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** Returns the encoded events whose sequence number exceeds {@code sequence}. */
+    List<byte[]> listAsdusAfter(long sequence) {
+        return entries.reversed().stream()
+                .takeWhile(entry -> entry.sequence() > sequence)
+                .map(entry -> entry.asdu().getBytes())
+                .toList()
+                .reversed();
     }
 
     /** Removes the entries up to and including {@code sequence}. */

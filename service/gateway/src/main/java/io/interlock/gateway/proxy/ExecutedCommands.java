@@ -57,8 +57,8 @@ final class ExecutedCommands {
     Execute findExecute(FieldCommand command) {
         Execute execute =
                 executesByKey.get(new Key(command.device(), command.action(), command.deadlineStationClockMs()));
-        // A synchronized close of the API can have the same deadline. Frames at the command address would bypass the
-        // relay.
+        // Below format level 4, a synchronized close of the API is not marked, and can have the same deadline.
+        // Frames at the command address would bypass the relay.
         return execute != null && command.synchronize() && !execute.request().synchronize() ? null : execute;
     }
 

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The relayed interrogations that the outstation has not ended. The reply to a slow one can overlap later ones. */
 final class InterrogationRoutes {
-    /** A new interrogation removes the routes of this age, because some stations never terminate. */
+    /** A new interrogation removes the routes that have had no response for this long, because some stations never terminate. */
     private static final long ROUTE_LIFETIME_MS = 60_000;
 
     private final List<Route> routes = new ArrayList<>();
 
     /** The latest interrogation, until it ends. */
     private @Nullable Route current;
+
+    /** The link that waits for the response to a deactivation. That can follow the termination of its interrogation. */
+    private @Nullable ScadaLink deactivatingLink;
 
     /** The interrogation to which a response belongs. */
     enum Match {
@@ -31,6 +34,8 @@ final class InterrogationRoutes {
         final long startMs;
         final BitSet confirmedAddresses = new BitSet();
         final BitSet endedAddresses = new BitSet();
+        long lastResponseMs;
+        boolean isDeactivating;
 
         /** Null once the link has stopped. */
         @Nullable
@@ -40,6 +45,7 @@ final class InterrogationRoutes {
             this.link = link;
             this.request = request;
             this.startMs = startMs;
+            lastResponseMs = startMs;
         }
 
         boolean expectsReply(int commonAddress, int qualifier) {
@@ -54,13 +60,33 @@ final class InterrogationRoutes {
     }
 
     void addRequest(ScadaLink link, RawAsdu request, long nowMs) {
-        routes.removeIf(route -> !route.equals(current) && nowMs - route.startMs > ROUTE_LIFETIME_MS);
+        routes.removeIf(route -> !route.equals(current) && nowMs - route.lastResponseMs > ROUTE_LIFETIME_MS);
         current = new Route(link, request, nowMs);
         routes.add(current);
     }
 
     void removeLink(ScadaLink link) {
+        deactivatingLink = link.equals(deactivatingLink) ? null : deactivatingLink;
         routes.stream().filter(route -> link.equals(route.link)).forEach(route -> route.link = null);
+    }
+
+    /** Returns true if {@code deactivation} names an interrogation of {@code link} that has not ended. */
+    boolean isRunning(ScadaLink link, RawAsdu deactivation) {
+        return !listDeactivatedRoutes(link, deactivation).isEmpty();
+    }
+
+    void recordDeactivation(ScadaLink link, RawAsdu deactivation) {
+        listDeactivatedRoutes(link, deactivation).forEach(route -> route.isDeactivating = true);
+        deactivatingLink = link;
+    }
+
+    private List<Route> listDeactivatedRoutes(ScadaLink link, RawAsdu deactivation) {
+        return routes.stream()
+                .filter(route -> link.equals(route.link)
+                        && route.request.getCause() == Cause.ACTIVATION
+                        && route.request.getCommonAddress() == deactivation.getCommonAddress()
+                        && route.request.getQualifier() == deactivation.getQualifier())
+                .toList();
     }
 
     boolean hasCurrentRequest() {
@@ -68,13 +94,18 @@ final class InterrogationRoutes {
     }
 
     /** Passes a mirrored interrogation, or interrogated data, to the links that wait for it. */
-    Match routeResponse(RawAsdu response) {
+    Match routeResponse(RawAsdu response, long nowMs) {
         boolean isMirror = response.getCategory() == RawAsdu.Category.INTERROGATION;
+        if (isMirror && deactivatingLink != null && Cause.answersDeactivation(response.getCause())) {
+            return routeDeactivationResponse(deactivatingLink, response);
+        }
         List<Route> targets = isMirror ? listMirrorTargets(response) : listDataTargets(response);
         if (targets.isEmpty()) {
             return Match.NONE;
         }
         Match match = current != null && targets.contains(current) ? Match.CURRENT : Match.EARLIER;
+        // Only the newest route is renewed, so that repeated interrogations without a termination do not accumulate.
+        targets.getLast().lastResponseMs = nowMs;
         if (isMirror) {
             applyMirror(targets.getFirst(), response);
         }
@@ -83,6 +114,18 @@ final class InterrogationRoutes {
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(link -> link.sendAsdu(response));
+        return match;
+    }
+
+    private Match routeDeactivationResponse(ScadaLink link, RawAsdu response) {
+        Match match = current != null && current.isDeactivating ? Match.CURRENT : Match.EARLIER;
+        if (!response.isRejection()) {
+            routes.removeIf(route -> route.isDeactivating);
+            current = match == Match.CURRENT ? null : current;
+        }
+        routes.forEach(route -> route.isDeactivating = false);
+        deactivatingLink = null;
+        link.sendAsdu(response);
         return match;
     }
 
@@ -119,7 +162,7 @@ final class InterrogationRoutes {
     }
 
     private void applyMirror(Route route, RawAsdu mirror) {
-        if (!mirror.isLastResponse()) {
+        if (!mirror.isLastResponse() && mirror.getCause() != Cause.DEACTIVATION_CONFIRMATION) {
             route.confirmedAddresses.set(mirror.getCommonAddress());
         } else if (mirror.isBroadcast() || mirror.getCommonAddress() == route.request.getCommonAddress()) {
             routes.remove(route);

@@ -1,5 +1,7 @@
 package io.interlock.gateway.proxy;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.interlock.core.api.Request;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.gateway.uplink.DiagnosisReporter;
@@ -19,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class ProxyClient implements LeaderChannel.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProxyClient.class);
     private static final int MAX_RECENT_RELEASES = 1_024;
+    private static final int MAX_UNCOMMITTED_RELAYS = 4_096;
+    private static final String RELAY_BARRIER_KEY = "relayed commands";
 
     private final LeaderChannel leader;
     private final DiagnosisReporter diagnoses;
@@ -28,9 +32,18 @@ public final class ProxyClient implements LeaderChannel.Listener {
     /** The latest releases of selects. No leader acknowledges them, and a repetition has no effect. */
     private final Deque<GatewayToReplica.ProxyRelease> recentReleases = new ArrayDeque<>();
 
+    private final Deque<UncommittedRelay> uncommittedRelays = new ArrayDeque<>();
+    private final long runId;
+    private long lastRelaySequence;
+    private boolean isAwaitingRelayCommit;
+
+    private record UncommittedRelay(RelayedCommand command, long sequence, long timeNs) {}
+
     private record OpenRequest(String station, GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
 
-    public ProxyClient(LeaderChannel leader, DiagnosisReporter diagnoses, String user) {
+    /** {@code runId} must differ for each start of a gateway. */
+    public ProxyClient(LeaderChannel leader, DiagnosisReporter diagnoses, String user, long runId) {
+        this.runId = runId;
         this.leader = leader;
         this.diagnoses = diagnoses;
         this.user = user;
@@ -63,17 +76,37 @@ public final class ProxyClient implements LeaderChannel.Listener {
         });
     }
 
-    /** Thread-safe. */
-    boolean isLeaderless() {
-        return leader.isLeaderless();
-    }
-
     /** Reports an execute that was relayed in shadow mode. Thread-safe. */
     void reportRelayedCommand(RelayedCommand command) {
-        GatewayToReplica message = command.response() == null
-                ? new GatewayToReplica.RelayReport(command)
-                : new GatewayToReplica.RelayResponse(command);
-        leader.getLoop().execute(() -> leader.sendToLeader(message));
+        leader.getLoop().execute(() -> {
+            uncommittedRelays.add(new UncommittedRelay(
+                    command, ++lastRelaySequence, leader.getLoop().getMonotonicTimeNs()));
+            if (uncommittedRelays.size() > MAX_UNCOMMITTED_RELAYS) {
+                uncommittedRelays.removeFirst();
+            }
+            RelayedCommand report = command.withOrigin(new RelayedCommand.Origin(runId, lastRelaySequence, 0));
+            leader.sendToLeader(
+                    command.response() == null
+                            ? new GatewayToReplica.RelayReport(report)
+                            : new GatewayToReplica.RelayResponse(report));
+            awaitRelayCommit();
+        });
+    }
+
+    private void awaitRelayCommit() {
+        if (isAwaitingRelayCommit || uncommittedRelays.isEmpty()) {
+            return;
+        }
+        isAwaitingRelayCommit = true;
+        long sequence = lastRelaySequence;
+        // A barrier's task must not add the next barrier.
+        leader.runAfterCommit(
+                RELAY_BARRIER_KEY,
+                () -> leader.getLoop().execute(() -> {
+                    uncommittedRelays.removeIf(relay -> relay.sequence() <= sequence);
+                    isAwaitingRelayCommit = false;
+                    awaitRelayCommit();
+                }));
     }
 
     @Override
@@ -81,6 +114,11 @@ public final class ProxyClient implements LeaderChannel.Listener {
         // Releases come first, because their permits may reserve the devices of the open requests.
         recentReleases.forEach(leader::sendToLeader);
         requestsById.values().forEach(request -> leader.sendToLeader(request.message()));
+        for (UncommittedRelay relay : uncommittedRelays) {
+            long delayMs = Math.max(1, NANOSECONDS.toMillis(leader.getLoop().getMonotonicTimeNs() - relay.timeNs()));
+            leader.sendToLeader(new GatewayToReplica.RepeatedRelayReport(
+                    relay.command().withOrigin(new RelayedCommand.Origin(runId, relay.sequence(), delayMs))));
+        }
     }
 
     @Override

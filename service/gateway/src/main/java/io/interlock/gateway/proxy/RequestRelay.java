@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Passes the SCADA's requests to one connection of the outstation, and the responses to the link that asked. The links
@@ -27,7 +28,7 @@ final class RequestRelay {
 
     private final StationChannel channel;
     private final int maxUnacknowledgedCount;
-    private final Set<Integer> broadcastTargets;
+    private final Supplier<Set<Integer>> broadcastTargets;
     private final SequencedMap<ScadaLink, Deque<Waiting>> requestsByLink = new LinkedHashMap<>();
     private final SequencedMap<ScadaLink, Deque<Waiting>> interrogationsByLink = new LinkedHashMap<>();
     private final ResponseRoutes responseRoutes = new ResponseRoutes();
@@ -38,7 +39,7 @@ final class RequestRelay {
     private record Waiting(ScadaLink link, RawAsdu asdu, long deadlineMs, Runnable onSent) {}
 
     /** A broadcast interrogation is sent to each common address of {@code broadcastTargets}. */
-    RequestRelay(StationChannel channel, LinkParameters parameters, Set<Integer> broadcastTargets) {
+    RequestRelay(StationChannel channel, LinkParameters parameters, Supplier<Set<Integer>> broadcastTargets) {
         this.channel = channel;
         maxUnacknowledgedCount = Math.max(1, parameters.k() - 3);
         this.broadcastTargets = broadcastTargets;
@@ -49,9 +50,15 @@ final class RequestRelay {
         return enqueueRequest(requestsByLink, new Waiting(link, asdu, deadlineMs, onSent));
     }
 
-    boolean addInterrogation(ScadaLink link, RawAsdu asdu) {
-        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION && Cause.isInterrogated(asdu.getQualifier());
-        for (int commonAddress : asdu.isBroadcast() ? broadcastTargets : Set.of(asdu.getCommonAddress())) {
+    /** The deactivation of a running interrogation is sent by {@code deadlineMs}. Any other takes its turn like an activation. */
+    boolean addInterrogation(ScadaLink link, RawAsdu asdu, long deadlineMs) {
+        if (asdu.getCause() == Cause.DEACTIVATION
+                && interrogationRoutes.isRunning(link, asdu)
+                && !channel.hasWaitingInterrogation()) {
+            return addRequest(link, asdu, deadlineMs, () -> interrogationRoutes.recordDeactivation(link, asdu));
+        }
+        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION || asdu.getCause() == Cause.DEACTIVATION;
+        for (int commonAddress : asdu.isBroadcast() ? broadcastTargets.get() : Set.of(asdu.getCommonAddress())) {
             isAccepted = isAccepted
                     && enqueueRequest(
                             interrogationsByLink,
@@ -71,7 +78,7 @@ final class RequestRelay {
     boolean routeResponse(RawAsdu asdu) {
         RawAsdu.Category category = asdu.getCategory();
         if (category == RawAsdu.Category.INTERROGATION || Cause.isInterrogated(asdu.getCause())) {
-            InterrogationRoutes.Match match = interrogationRoutes.routeResponse(asdu);
+            InterrogationRoutes.Match match = interrogationRoutes.routeResponse(asdu, channel.getStationClockMs());
             if (match == InterrogationRoutes.Match.CURRENT) {
                 scheduleNextInterrogation(!interrogationRoutes.hasCurrentRequest());
             }
@@ -114,7 +121,9 @@ final class RequestRelay {
     }
 
     private void sendRequest(Waiting request) {
-        responseRoutes.addRequest(request.link(), request.asdu(), channel.getStationClockMs());
+        if (request.asdu().getCategory() != RawAsdu.Category.INTERROGATION) {
+            responseRoutes.addRequest(request.link(), request.asdu(), channel.getStationClockMs());
+        }
         channel.relayAsdu(request.asdu().getBytes());
         request.onSent().run();
     }

@@ -36,6 +36,10 @@ final class ScadaLink {
         link = new LinkLayer(LinkLayer.Role.CONTROLLED, parameters, connection::send, loop.getMonotonicTimeNs());
     }
 
+    boolean readsBuffer(EventBuffer buffer) {
+        return events.equals(buffer);
+    }
+
     boolean isStarted() {
         return link.isStarted();
     }
@@ -76,7 +80,7 @@ final class ScadaLink {
     /** Sends the values in {@code reply} to a poll of the gateway that the SCADA would otherwise miss. */
     void sendUnsentValues(RawAsdu reply) {
         if (link.isStarted()) {
-            unsentValues.selectUnsent(reply).forEach(this::sendAsdu);
+            unsentValues.selectUnsent(reply, loop.getMonotonicTimeNs()).forEach(this::sendAsdu);
         }
     }
 
@@ -85,7 +89,7 @@ final class ScadaLink {
         if (queuedObjectCount >= MAX_QUEUED_OBJECTS) {
             connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
         } else if (link.isStarted()) {
-            unsentValues.recordSent(entry.asdu());
+            unsentValues.recordSent(entry, loop.getMonotonicTimeNs());
             enqueueEntry(entry);
             sendQueuedEntries();
         }

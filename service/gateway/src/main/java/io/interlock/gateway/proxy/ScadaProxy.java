@@ -6,6 +6,7 @@ import io.interlock.core.ControlCharacters;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.iec104.CommandFrames;
+import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
@@ -23,11 +24,13 @@ import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import io.interlock.transport.TokenBuckets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,21 +47,22 @@ public final class ScadaProxy implements ConnectionListener {
     private final Context context;
     private final Iec104Configuration.Proxy settings;
     private final List<String> stationIds;
-    private final Map<String, EventBuffer> buffersByAddress = new LinkedHashMap<>();
+
+    /** The first station at each proxy address, which names its event log on all gateways. */
+    private final Map<String, String> stationsByAddress = new LinkedHashMap<>();
+
+    private final Map<String, EventReplicator> replicatorsByAddress = new LinkedHashMap<>();
     private final List<ScadaSession> sessions = new ArrayList<>();
     private final TokenBuckets<ScadaProxy> logTokens = new TokenBuckets<>(1, 10);
     private @Nullable StationChannel channel;
     private @Nullable RequestRelay relay;
     private ExecutedCommands executedCommands = new ExecutedCommands();
-    private long eventCount;
-
-    /** An outstation that ignores a broadcast interrogation would otherwise lose every connection to the poll timeout. */
-    private boolean hasBroadcastFailed;
 
     /** What the sessions of one proxy share. */
     record Context(
             EventLoop loop,
             ProxyClient client,
+            EventLogClient eventLogs,
             ActivationAgent activation,
             ProxyMetrics metrics,
             CommandAddresses addresses,
@@ -71,7 +75,11 @@ public final class ScadaProxy implements ConnectionListener {
 
     /** What the proxies of one gateway share. All components are thread-safe. */
     public record Environment(
-            Iec104Configuration.Proxy settings, ProxyClient client, ProxyMetrics metrics, RandomGenerator random) {}
+            Iec104Configuration.Proxy settings,
+            ProxyClient client,
+            EventLogClient eventLogs,
+            ProxyMetrics metrics,
+            RandomGenerator random) {}
 
     public ScadaProxy(Environment environment, EventLoop loop, Outstation outstation, ActivationAgent activation) {
         settings = environment.settings();
@@ -82,20 +90,25 @@ public final class ScadaProxy implements ConnectionListener {
         context = new Context(
                 loop,
                 environment.client(),
+                environment.eventLogs(),
                 activation,
                 environment.metrics(),
                 new CommandAddresses(outstation),
                 outstation.getLinkParameters(),
                 () -> requestIdPrefix + requestCount.incrementAndGet());
-        outstation.listProxyAddresses().forEach(address -> buffersByAddress.put(address, new EventBuffer()));
-        activation.setHandoverListener(this::discardEvents);
+        for (ConfiguredStation station : outstation.stations()) {
+            String address = station.settings().proxyAddress();
+            if (address != null) {
+                stationsByAddress.merge(address, station.getId(), BinaryOperator.minBy(Comparator.naturalOrder()));
+            }
+        }
+        activation.setHandoverListener(() -> stationsByAddress.values().forEach(environment.eventLogs()::releaseLog));
     }
 
     /** Binds the proxy addresses, until the results are cancelled. */
     public List<Cancellable> startListening(Network network) {
-        return buffersByAddress.entrySet().stream()
-                .map(entry -> network.listen(
-                        context.loop(), entry.getKey(), LinkLayer.FRAMING, () -> new Handler(entry.getValue())))
+        return stationsByAddress.keySet().stream()
+                .map(address -> network.listen(context.loop(), address, LinkLayer.FRAMING, () -> new Handler(address)))
                 .toList();
     }
 
@@ -108,18 +121,17 @@ public final class ScadaProxy implements ConnectionListener {
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
         executedCommands = new ExecutedCommands();
-        relay = new RequestRelay(
-                newChannel,
-                context.linkParameters(),
-                hasBroadcastFailed ? context.addresses().getCommonAddresses() : Set.of(Asdu.BROADCAST_ADDRESS));
+        relay = new RequestRelay(newChannel, context.linkParameters(), this::getBroadcastTargets);
+        stationsByAddress.forEach((address, station) -> replicatorsByAddress.put(
+                address, new EventReplicator(context, station, newChannel, this::limitAcknowledgement)));
         context.activation().onConnect(newChannel);
     }
 
     @Override
     public void onStart() {
-        if (context.client().isLeaderless()) {
-            discardEvents();
-        }
+        replicatorsByAddress
+                .values()
+                .forEach(replicator -> replicator.startReplication(() -> listLinks(replicator.getBuffer())));
         context.activation().onStart();
     }
 
@@ -132,10 +144,12 @@ public final class ScadaProxy implements ConnectionListener {
             sessions.forEach(session -> session.getLink().sendUnsentValues(asdu));
         } else {
             context.createRelayReporter().reportResponse(asdu);
-            if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
+            if (isSpontaneousSystemReport(asdu) || (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu))) {
                 publishEvent(asdu);
             }
         }
+        replicatorsByAddress.values().forEach(EventReplicator::submitIfDue);
+        limitAcknowledgement();
         currentRelay.sendDueRequests();
     }
 
@@ -152,7 +166,8 @@ public final class ScadaProxy implements ConnectionListener {
 
     @Override
     public void onClose(boolean isClosedByStation) {
-        hasBroadcastFailed = channel != null && channel.isAwaitingBroadcastReply();
+        replicatorsByAddress.values().forEach(EventReplicator::stopReplication);
+        replicatorsByAddress.clear();
         channel = null;
         relay = null;
         context.activation().onClose(isClosedByStation);
@@ -164,23 +179,45 @@ public final class ScadaProxy implements ConnectionListener {
         return asdu.getCategory() == RawAsdu.Category.MONITORING || asdu.getCategory() == RawAsdu.Category.OTHER;
     }
 
+    /** Some outstations report their clock (type 103) without a request. */
+    private static boolean isSpontaneousSystemReport(RawAsdu asdu) {
+        return asdu.getCategory() == RawAsdu.Category.SYSTEM_REQUEST && asdu.getCause() == Cause.SPONTANEOUS;
+    }
+
     private void publishEvent(RawAsdu asdu) {
         // Cyclic, background and interrogated values are sent again anyway, and would displace events.
         boolean isBuffered = asdu.getCause() >= Cause.SPONTANEOUS && !Cause.isInterrogated(asdu.getCause());
-        EventBuffer.Entry entry = new EventBuffer.Entry(asdu, isBuffered ? ++eventCount : EventBuffer.Entry.UNBUFFERED);
-        if (isBuffered) {
-            for (EventBuffer buffer : buffersByAddress.values()) {
-                context.metrics().droppedEvents().increment(buffer.addEntry(entry));
+        for (EventReplicator replicator : replicatorsByAddress.values()) {
+            EventBuffer.Entry entry =
+                    isBuffered ? replicator.addEvent(asdu) : new EventBuffer.Entry(asdu, EventBuffer.Entry.UNBUFFERED);
+            for (ScadaSession session : sessions) {
+                if (session.getLink().readsBuffer(replicator.getBuffer())) {
+                    session.getLink().sendEntry(entry);
+                }
             }
-        }
-        for (ScadaSession session : sessions) {
-            session.getLink().sendEntry(entry);
         }
     }
 
-    /** Another gateway may have relayed later events, which the buffered ones would revert. */
-    private void discardEvents() {
-        buffersByAddress.values().forEach(buffer -> buffer.removeEntries(eventCount));
+    private List<ScadaLink> listLinks(EventBuffer buffer) {
+        return sessions.stream()
+                .map(ScadaSession::getLink)
+                .filter(link -> link.readsBuffer(buffer))
+                .toList();
+    }
+
+    private void limitAcknowledgement() {
+        long limit = EventReplicator.NO_FRAME;
+        for (EventReplicator replicator : replicatorsByAddress.values()) {
+            limit = Math.min(limit, replicator.getAcknowledgementLimit());
+        }
+        requireNonNull(channel).limitAcknowledgement(limit);
+    }
+
+    /** An outstation that ignores a broadcast interrogation would otherwise lose every connection to the poll timeout. */
+    private Set<Integer> getBroadcastTargets() {
+        return replicatorsByAddress.values().stream().anyMatch(EventReplicator::hasInheritedBroadcastFailure)
+                ? context.addresses().getCommonAddresses()
+                : Set.of(Asdu.BROADCAST_ADDRESS);
     }
 
     /** Returns why the peer of {@code connection} is not the SCADA, or null if it is. */
@@ -225,12 +262,12 @@ public final class ScadaProxy implements ConnectionListener {
     }
 
     private final class Handler implements ConnectionHandler {
-        private final EventBuffer events;
+        private final String address;
         private @Nullable ScadaSession session;
         private String client = "";
 
-        Handler(EventBuffer events) {
-            this.events = events;
+        Handler(String address) {
+            this.address = address;
         }
 
         @Override
@@ -238,14 +275,18 @@ public final class ScadaProxy implements ConnectionListener {
             client = connection.getRemoteAddress().getHostAddress();
             String error = findAuthorizationError(connection);
             ActivationAgent activation = context.activation();
+            EventReplicator replicator = replicatorsByAddress.get(address);
             if (error != null) {
                 refuseConnection(connection, error);
             } else if (channel == null
                     || relay == null
+                    || replicator == null
+                    || replicator.isClaiming()
                     || !(activation.isStarted() || activation.canActivateWithoutLeader())) {
                 connection.close(INACTIVE_REASON);
             } else if (reserveSession()) {
-                session = new ScadaSession(context, connection, events, channel, relay, executedCommands);
+                session =
+                        new ScadaSession(context, connection, replicator.getBuffer(), channel, relay, executedCommands);
                 sessions.add(session);
                 context.metrics().connections().incrementAndGet();
             } else {

@@ -67,7 +67,13 @@ final class SwitchCommands {
     }
 
     /** The outstation's connection, and on its clock the earliest arrival of a command and the time at which it was read. */
-    record Arrival(long stationEpoch, long stationClockMs, long readClockMs) {}
+    record Arrival(long stationEpoch, long stationClockMs, long readClockMs) {
+        /** An expired execute gets a deadline before the clock's origin, so that the leader refuses it whatever watermark it has. */
+        long computeExecuteDeadlineMs() {
+            long deadlineMs = stationClockMs + OperatingTimes.DELIVERY_WINDOW_MS;
+            return deadlineMs < readClockMs ? -1 : deadlineMs;
+        }
+    }
 
     SwitchCommands(
             EventLoop loop,
@@ -122,8 +128,7 @@ final class SwitchCommands {
         // A select sends nothing, so it does not matter how long it has waited for a paused gateway.
         long deadlineMs = isSelect
                 ? arrival.readClockMs() + OperatingTimes.DELIVERY_WINDOW_MS
-                : executedCommands.findUnusedDeadlineMs(
-                        device, action, arrival.stationClockMs() + OperatingTimes.DELIVERY_WINDOW_MS);
+                : executedCommands.findUnusedDeadlineMs(device, action, arrival.computeExecuteDeadlineMs());
         Operation operation = new Operation(
                 target.station().station(),
                 asdu,

@@ -1,22 +1,28 @@
 package io.interlock.gateway.proxy;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.interlock.iec104.asdu.Cause;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds the values in the gateway's polls that one SCADA connection has not been sent. Some stations restart the timer
  * of a cyclic report whenever they send the value, so polls can suppress those reports entirely.
  *
  * <p>A reply can overtake an event, or come from a cache. A value is therefore relayed only if it has changed between two
- * replies, and is still unsent at the next one.
+ * replies, and is still unsent at the next one. A status that a recent event has already shown waits
+ * until a cache would have caught up.
  */
 final class UnsentValues {
     private static final int MAX_OBJECTS = 100_000;
     private static final long NO_VALUE = -1;
+    private static final long MAX_CACHE_LAG_NS = SECONDS.toNanos(10);
+    private static final int MAX_RECENT_EVENTS = 16;
 
     private final Long2ObjectMap<Entry> entriesByKey = new Long2ObjectOpenHashMap<>();
 
@@ -24,31 +30,57 @@ final class UnsentValues {
         long sentValue = NO_VALUE;
         long replyValue = NO_VALUE;
         boolean isPending;
+
+        /** The latest event with each value. After an inherited event, {@link #NO_VALUE} stands for all earlier ones. */
+        List<RecentEvent> recentEvents = List.of();
+
+        void addRecentEvent(long value, long nowNs) {
+            recentEvents = Stream.concat(
+                            Stream.of(new RecentEvent(value, nowNs)),
+                            recentEvents.stream().filter(event -> event.value() != value))
+                    .limit(MAX_RECENT_EVENTS)
+                    .toList();
+        }
+
+        boolean mayBeCached(long value, long nowNs) {
+            return recentEvents.stream()
+                    .anyMatch(event -> (event.value() == value || event.value() == NO_VALUE)
+                            && nowNs - event.timeNs() < MAX_CACHE_LAG_NS);
+        }
     }
 
-    void recordSent(RawAsdu asdu) {
+    private record RecentEvent(long value, long timeNs) {}
+
+    void recordSent(EventBuffer.Entry sent, long nowNs) {
+        RawAsdu asdu = sent.asdu();
         ProcessValues values = new ProcessValues(asdu);
         boolean isEvent = Cause.isEvent(asdu.getCause()) && asdu.getCause() != Cause.CYCLIC;
         for (int index = 0; index < values.getCount(); index++) {
             Entry entry = getEntry(asdu, values.readAddress(index));
             entry.sentValue = values.readValue(index);
-            entry.replyValue = isEvent ? entry.replyValue : entry.sentValue;
+            // An inherited event may be older than one that the other gateway has relayed, so the polls must confirm
+            // it.
+            entry.replyValue = isEvent && !sent.isInherited() ? entry.replyValue : entry.sentValue;
             entry.isPending = false;
+            if (isEvent && !values.isMeasurement()) {
+                entry.addRecentEvent(sent.isInherited() ? NO_VALUE : entry.sentValue, nowNs);
+            }
         }
     }
 
     /** Returns the objects of {@code reply} that the SCADA must get, as cyclic or background data. */
-    List<RawAsdu> selectUnsent(RawAsdu reply) {
+    List<RawAsdu> selectUnsent(RawAsdu reply, long nowNs) {
         ProcessValues values = new ProcessValues(reply);
         IntList indices = new IntArrayList();
         for (int index = 0; index < values.getCount(); index++) {
             Entry entry = getEntry(reply, values.readAddress(index));
             long value = values.readValue(index);
-            if (value != entry.sentValue && entry.isPending) {
+            if (value != entry.sentValue && entry.isPending && !entry.mayBeCached(value, nowNs)) {
                 indices.add(index);
             }
             entry.isPending = value != entry.sentValue
-                    && (entry.replyValue == NO_VALUE ? values.isMeasurement() : value != entry.replyValue);
+                    && (entry.isPending
+                            || (entry.replyValue == NO_VALUE ? values.isMeasurement() : value != entry.replyValue));
             entry.replyValue = value;
         }
         return values.createUnsolicitedAsdus(indices);

@@ -35,4 +35,7 @@ public interface LeaderChannel {
 
     /** Returns whether no leader has been heard for longer than a failover takes. Thread-safe. */
     boolean isLeaderless();
+
+    /** Returns the time since a leader was last heard. Thread-safe. */
+    long getLeaderSilenceNs();
 }

@@ -158,7 +158,12 @@ public final class Uplink implements LeaderChannel {
 
     @Override
     public boolean isLeaderless() {
-        return loop.getMonotonicTimeNs() - lastLeaderMessageNs > LEADERLESS_TIMEOUT_NS;
+        return getLeaderSilenceNs() > LEADERLESS_TIMEOUT_NS;
+    }
+
+    @Override
+    public long getLeaderSilenceNs() {
+        return loop.getMonotonicTimeNs() - lastLeaderMessageNs;
     }
 
     void onMessage(ReplicaConnection replica, ReplicaToGateway message) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.SetupReport.class, name = "setupReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.RelayResponse.class, name = "relayResponse"),
     @JsonSubTypes.Type(value = GatewayToReplica.RelayReport.class, name = "relayReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.RepeatedRelayReport.class, name = "repeatedRelayReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.EventLogReport.class, name = "eventLogReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.EventLogAcknowledgement.class, name = "eventLogAcknowledgement"),
     @JsonSubTypes.Type(value = GatewayToReplica.LinkProblemReport.class, name = "linkProblemReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.UnconfirmedEventReport.class, name = "unconfirmedEventReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
@@ -77,6 +80,24 @@ public sealed interface GatewayToReplica {
     /** The station has responded to a relayed command. */
     @SinceLevel(4)
     record RelayResponse(RelayedCommand command) implements GatewayToReplica {}
+
+    /** Repeats an uncommitted {@link RelayReport} or {@link RelayResponse} to a new leader, ahead of the telemetry. */
+    @SinceLevel(4)
+    record RepeatedRelayReport(RelayedCommand command) implements GatewayToReplica {}
+
+    /**
+     * Replicates the events that this gateway's proxies have buffered. The first one subscribes to those of the other gateways.
+     * The next one follows the {@link ReplicaToGateway.EventLogConfirmation}.
+     *
+     * @param claimedStations the stations whose logs this gateway takes over, so that their current generation is closed
+     */
+    @SinceLevel(4)
+    record EventLogReport(long reportId, List<String> claimedStations, List<EventLogUpdate> updates)
+            implements GatewayToReplica {}
+
+    /** Answers a {@link ReplicaToGateway.EventLogChanges}, and permits the next one. */
+    @SinceLevel(4)
+    record EventLogAcknowledgement() implements GatewayToReplica {}
 
     /**
      * Telemetry, to be applied in order: {@code reports}, then {@code links}. A gateway has a bounded number of

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.DialControl.class, name = "dialControl"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.EventLogConfirmation.class, name = "eventLogConfirmation"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.EventLogChanges.class, name = "eventLogChanges"),
     @JsonSubTypes.Type(value = ReplicaToGateway.UnconfirmedEvents.class, name = "unconfirmedEvents"),
     @JsonSubTypes.Type(value = ReplicaToGateway.CatalogChanges.class, name = "catalogChanges"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
@@ -37,6 +39,18 @@ public sealed interface ReplicaToGateway {
 
     /** Answers a {@link GatewayToReplica.KeepAlive}. */
     record KeepAliveReply() implements ReplicaToGateway {}
+
+    /** The leader has stored the updates of a {@link GatewayToReplica.EventLogReport}, except those of {@code rejectedStations}. */
+    @SinceLevel(4)
+    record EventLogConfirmation(long reportId, List<String> rejectedStations) implements ReplicaToGateway {}
+
+    /**
+     * Updates the gateway's copies of the event logs that other gateways write.
+     *
+     * @param grantedStations the stations that the gateway has claimed, and whose logs it now has in full
+     */
+    @SinceLevel(4)
+    record EventLogChanges(List<EventLogUpdate> updates, List<String> grantedStations) implements ReplicaToGateway {}
 
     /**
      * Announces the leader and its log time. The leader sends it as soon as it has committed an entry in {@code term},
@@ -68,12 +82,22 @@ public sealed interface ReplicaToGateway {
     /**
      * Carries a committed dispatch. The leader may send it to every gateway, any number of times: only the owner of the
      * command's epoch executes it, and only once.
+     *
+     * @param isFromApi true if no SCADA proxy requested it; false if one did, or the leader does not say
      */
     record DeliverCommand(
             FieldCommand command,
 
             @SinceLevel(value = 2, omittable = true) @Nullable
-            Long operatingTimeMs) implements ReplicaToGateway {
+            Long operatingTimeMs,
+
+            @SinceLevel(value = 4, omittable = true) boolean isFromApi)
+            implements ReplicaToGateway {
+        /** Creates a delivery whose origin is unknown. */
+        public DeliverCommand(FieldCommand command, @Nullable Long operatingTimeMs) {
+            this(command, operatingTimeMs, false);
+        }
+
         /** Returns the device's longest operating time or, if the leader's format lacks it, that of the slowest kind. */
         public long getOperatingTimeBoundMs() {
             return requireNonNullElse(

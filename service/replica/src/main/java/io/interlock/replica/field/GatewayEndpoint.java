@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.api.telemetry.TelemetryBatch;
@@ -14,6 +15,7 @@ import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.gateway.GatewayToReplica;
@@ -76,9 +78,10 @@ public final class GatewayEndpoint {
             StreamSelector streams,
             StationDiagnoses diagnoses,
             ActiveGateways activeGateways,
-            ProxyRequests proxyRequests) {
+            ProxyRequests proxyRequests,
+            EventLogStore eventLogs) {
         Leadership withCatalog(CatalogProvider newCatalog) {
-            return new Leadership(sequencer, newCatalog, streams, diagnoses, activeGateways, proxyRequests);
+            return new Leadership(sequencer, newCatalog, streams, diagnoses, activeGateways, proxyRequests, eventLogs);
         }
     }
 
@@ -106,7 +109,11 @@ public final class GatewayEndpoint {
 
     /** Follows the commits of {@code sequencer}, which must not have decided a request yet. */
     public void followSequencer(Sequencer sequencer) {
-        sequencer.getSpeculativeState().getUnresolvedCommands().forEach(this::addCommand);
+        InterlockState state = sequencer.getSpeculativeState();
+        for (FieldCommand command : state.getUnresolvedCommands()) {
+            Permit permit = state.findOutstandingPermit(command.permitId());
+            addCommand(command, permit != null && !state.getSupervision().isProxyUser(permit.holder()));
+        }
         sequencer.setCommitListener(this::handleCommit);
         StreamSelector streams = new StreamSelector(
                 station -> sequencer.getSpeculativeState().findEpochInUse(station),
@@ -127,7 +134,8 @@ public final class GatewayEndpoint {
                 activeGateways.getStreams(),
                 new StationDiagnoses(sequencer, sessionByGateway.values()),
                 activeGateways,
-                new ProxyRequests(context, sequencer));
+                new ProxyRequests(context, sequencer),
+                new EventLogStore());
         initializeSessions(sessionByGateway.values());
     }
 
@@ -153,7 +161,9 @@ public final class GatewayEndpoint {
 
     private void handleCommit(Effects effects) {
         List<ReplicaToGateway.DeliverCommand> commands = new ArrayList<>(0);
-        effects.fieldCommands().forEach(command -> commands.add(addCommand(command)));
+        boolean isFromApi = effects.receipt() == null
+                || !(effects.receipt().submission().request() instanceof Request.ProxyCommand);
+        effects.fieldCommands().forEach(command -> commands.add(addCommand(command, isFromApi)));
         for (Event event : effects.events()) {
             if (event.resource() instanceof Permit permit && !permit.state().isOutstanding()) {
                 unresolvedCommands.remove(permit.id());
@@ -242,6 +252,11 @@ public final class GatewayEndpoint {
                 CommissioningReports.submitRelay(leader.sequencer(), gateway, report.command());
             case GatewayToReplica.RelayResponse report ->
                 CommissioningReports.submitRelay(leader.sequencer(), gateway, report.command());
+            case GatewayToReplica.RepeatedRelayReport report ->
+                CommissioningReports.submitRelay(leader.sequencer(), gateway, report.command());
+            case GatewayToReplica.EventLogReport report -> leader.eventLogs().applyReport(session, report);
+            case GatewayToReplica.EventLogAcknowledgement ignored ->
+                leader.eventLogs().applyAcknowledgement(session);
             case GatewayToReplica.ConnectionReport report ->
                 leader.activeGateways().applyReport(gateway, report);
             case GatewayToReplica.ProxyRequest request -> leader.proxyRequests().submitRequest(session, request);
@@ -359,11 +374,11 @@ public final class GatewayEndpoint {
         }
     }
 
-    private ReplicaToGateway.DeliverCommand addCommand(FieldCommand command) {
+    private ReplicaToGateway.DeliverCommand addCommand(FieldCommand command, boolean isFromApi) {
         GridModel model = requireNonNull(context.committed().getSummary().model());
         SwitchKind kind = model.getSwitchKind(model.getPoints().requireIndex(command.device()));
         var message = new ReplicaToGateway.DeliverCommand(
-                command, OperatingTimes.computeOperatingTimeMs(kind, command.synchronize()));
+                command, OperatingTimes.computeOperatingTimeMs(kind, command.synchronize()), isFromApi);
         unresolvedCommands.put(command.permitId(), message);
         return message;
     }

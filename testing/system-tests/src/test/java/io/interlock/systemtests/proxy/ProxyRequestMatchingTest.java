@@ -1,5 +1,6 @@
 package io.interlock.systemtests.proxy;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
@@ -149,6 +152,48 @@ class ProxyRequestMatchingTest extends AbstractProxyTest {
 
         assertThat(listCauses(scada, "2e")).containsExactly(CONFIRMED, TERMINATED);
         assertThat(listCauses(other, "2e")).containsExactly(otherCause);
+    }
+
+    /** The delay between the two varies, so that their deadlines are equal in some trials. */
+    @Test
+    void commandOfTheApiNeverTakesTheFramesOfAnExecute() throws IOException {
+        startProxy(DIRECT_EXECUTE);
+        for (int trial = 0; trial < 40; trial++) {
+            outstation.requests.clear();
+            scada.received.clear();
+            var reply = group.getLeader()
+                    .getService()
+                    .submitRequest(new Submission(
+                            "alice", new Request.Command("close-" + trial, "SPARE", Action.CLOSE, false, null, true)));
+            world.runFor(MICROSECONDS.toNanos(100L * trial));
+            scada.sendAsdu("2e01 0607 0500 110000 02");
+            runForMs(3_000);
+
+            assertThat(reply).isCompleted();
+            assertThat(getLastDecision())
+                    .extracting(Decision::user, Decision::outcome)
+                    .containsExactly(PROXY_USER, Outcome.REFUSED);
+            assertThat(outstation.requests).isNotEmpty().noneMatch(request -> request.startsWith("2e010607"));
+            assertThat(listCauses(scada, "2e")).containsExactly(REFUSED);
+            outstation.setPosition(1, "01");
+            runForMs(31_000);
+        }
+    }
+
+    @Test
+    void confirmsTheOlderOfTwoIdenticalRequestsIfTheStationDiscardsIt() throws IOException {
+        LinkEnd other = startShadowProxyWithSecondMaster();
+        other.sendAsdu(EXECUTE_CLOSE);
+        runForMs(100);
+        sendRequest(EXECUTE_CLOSE);
+        assertThat(listCauses(scada, "2e")).isEmpty();
+
+        sendResponses("2e01 0700 0500 110000 02");
+
+        assertThat(listCauses(scada, "2e").size() + listCauses(other, "2e").size())
+                .isOne();
+        KnownBugs.expectFailure(
+                "proxy-6", () -> assertThat(listCauses(scada, "2e")).containsExactly(CONFIRMED));
     }
 
     @Test

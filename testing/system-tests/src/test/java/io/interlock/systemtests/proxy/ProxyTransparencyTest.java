@@ -148,6 +148,27 @@ class ProxyTransparencyTest extends AbstractProxyTest {
         assertThat(scada.received).containsExactly("0b0101000500650000630000", "01010200050070000001");
     }
 
+    @ParameterizedTest
+    @CsvSource({"00, ''", "01, 01010200050070000001"})
+    void laggingReplyRepeatsNoReplacedEventUnlessItPersists(String finalValue, String expectedCorrection)
+            throws IOException {
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
+        startProxy("");
+        sendRequest(INTERROGATION);
+        outstation.active.sendAsdu("0101 0300 0500 700000 01");
+        outstation.active.sendAsdu("0101 0300 0500 700000 00");
+        runForMs(500);
+        scada.received.clear();
+
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 01");
+        runForMs(3_000);
+        assertThat(scada.received).isEmpty();
+
+        outstation.furtherReplies = List.of("0101 1400 0500 700000" + finalValue);
+        runForMs(10_000);
+        assertThat(String.join(" ", scada.received)).isEqualTo(expectedCorrection);
+    }
+
     @Test
     void cachedReplyDoesNotRevertAnEvent() throws IOException {
         startProxy("");
@@ -349,11 +370,9 @@ class ProxyTransparencyTest extends AbstractProxyTest {
     void outstationThatIgnoresABroadcastIsInterrogatedByCommonAddress() throws IOException {
         outstation.requestInterceptor = request -> request.equals(removeSpaces(BROADCAST_INTERROGATION));
         startProxy("");
-        for (int index = 0; index < gateways.size(); index++) {
-            scada.sendAsdu(BROADCAST_INTERROGATION);
-            runForMs(12_000);
-            scada = connectMaster(getLink().activeGateway());
-        }
+        scada.sendAsdu(BROADCAST_INTERROGATION);
+        runForMs(12_000);
+        scada = connectMaster(getLink().activeGateway());
 
         assertThat(sendRequest(BROADCAST_INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
     }

@@ -16,7 +16,6 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
@@ -337,27 +336,18 @@ class ScadaProxyTest extends AbstractProxyTest {
     }
 
     @Test
-    void losesAcknowledgedEventsWithItsGateway() throws IOException {
-        startGateways(PROXY);
-        List<String> events = sendEvents(10);
-        String standby = getStandbyGateway();
-        gateways.get(getLink().activeGateway()).pause();
-        runForMs(5_000);
-        scada = connectMaster(standby);
-        runForMs(3_000);
-        assertThat(scada.isStarted()).isTrue();
-
-        KnownBugs.expectFailure("known bug 10", () -> assertThat(scada.received).containsAll(events));
-    }
-
-    @Test
-    void bufferedEventsDoNotOutliveATakeover() throws IOException {
+    void deliveredEventsAreNotRepeatedAfterATakeover() throws IOException {
         startGateways(PROXY);
         String first = getLink().activeGateway();
         sendEvents(10);
         for (int eviction = 0; eviction < 2; eviction++) {
             outstation.active = null;
             runForMs(3_000);
+            if (eviction == 0) {
+                scada = connectMaster(getLink().activeGateway());
+                runForMs(2_000);
+                assertThat(scada.received).hasSize(10);
+            }
         }
         assertThat(getState().findAlarm(AlarmCode.FOREIGN_MASTER, "A")).isNotNull();
         scada = connectMaster(first);

@@ -3,13 +3,56 @@ package io.interlock.systemtests.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Movement;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.replica.simulation.SimulatedReplica;
 import java.io.IOException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relayed close of SPARE, the outstation's responses, and then the switch's arrival. */
 class ShadowVerificationTest extends AbstractProxyTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "on append", "on commit"})
+    void executeIsLoggedOnceThroughALeaderFailover(String failureTime) throws IOException {
+        startProxy(", 'shadow': true");
+        Predicate<LogEntry> isRelay = entry -> entry.content() instanceof EntryContent.Relay;
+        switch (failureTime) {
+            case "before" -> group.getLeader().cutPower();
+            case "on append" -> group.runOnAppend(isRelay, SimulatedReplica::cutPower);
+            default -> group.runOnCommit(isRelay, SimulatedReplica::cutPower);
+        }
+
+        assertThat(sendRequest("2e01 0600 0500 120000 01")).containsExactly(CONFIRMED, TERMINATED);
+        outstation.setPosition(2, "02");
+        runForMs(1_000);
+        outstation.setPosition(2, "01");
+        runForMs(1_000);
+
+        assertThat(log.listChanges(Movement.class))
+                .map(Movement::cause)
+                .containsExactly(
+                        Movement.Cause.RELAYED_COMMAND, Movement.Cause.UNCOMMANDED, Movement.Cause.UNCOMMANDED);
+    }
+
+    @Test
+    void executeDoesNotExplainAnEarlierTripOfTheSameOutage() throws IOException {
+        startProxy(", 'shadow': true");
+        group.getReplicas().forEach(replica -> replica.getProcess().pause());
+        outstation.setPosition(2, "01");
+        runForMs(6_000);
+
+        sendRequest("2e01 0600 0500 120000 01");
+        group.getReplicas().forEach(replica -> replica.getProcess().resume());
+        runForMs(5_000);
+
+        assertThat(log.listChanges(Movement.class)).map(Movement::cause).containsExactly(Movement.Cause.UNCOMMANDED);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "07, true, RELAYED_COMMAND",

@@ -1,0 +1,199 @@
+package io.interlock.gateway.proxy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.protocol.gateway.EventLogUpdate;
+import io.interlock.transport.Cancellable;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates one {@link EventBuffer} during one connection to the outstation, starting with the events that earlier connections
+ * of any gateway have left. The outstation's frames stay unacknowledged until the leader has their events.
+ */
+final class EventReplicator {
+    static final long NO_FRAME = Long.MAX_VALUE;
+
+    private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    /** Exceeds a leader failover. A longer wait would stop the polls' replies until the station is stale. */
+    private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+
+    /** The leader deactivates a replaced gateway within this time. One that is still started then was not replaced. */
+    private static final long RECLAIM_DELAY_NS = SECONDS.toNanos(2);
+
+    private final ScadaProxy.Context proxy;
+    private final String station;
+    private final StationChannel channel;
+    private final Runnable limitListener;
+    private final EventBuffer buffer = new EventBuffer();
+    private Cancellable timer = () -> {};
+    private Phase phase = Phase.STANDBY;
+    private long phaseStartNs;
+    private long generation;
+    private boolean hasInheritedBroadcastFailure;
+    private boolean hasSubmittedSinceTimer;
+    private long firstUnsubmittedFrameIndex = NO_FRAME;
+    private long firstUnconfirmedFrameIndex = NO_FRAME;
+
+    /** The last update of this generation. */
+    private @Nullable EventLogUpdate submitted;
+
+    private enum Phase {
+        STANDBY,
+        CLAIMING,
+        IDLE,
+        AWAITING_CONFIRMATION,
+        REJECTED,
+        RECLAIMING,
+        CLOSED
+    }
+
+    /** {@code station} names the log, and {@code limitListener} runs whenever {@link #getAcknowledgementLimit} may have changed. */
+    EventReplicator(ScadaProxy.Context proxy, String station, StationChannel channel, Runnable limitListener) {
+        this.proxy = proxy;
+        this.station = station;
+        this.channel = channel;
+        this.limitListener = limitListener;
+    }
+
+    EventBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Returns true while the buffer lacks the events of earlier connections. */
+    boolean isClaiming() {
+        return phase == Phase.CLAIMING;
+    }
+
+    /** Returns true if the previous connection ended with an unanswered broadcast interrogation. */
+    boolean hasInheritedBroadcastFailure() {
+        return hasInheritedBroadcastFailure;
+    }
+
+    /** Returns the index of the first frame that must not be acknowledged yet, or {@link #NO_FRAME}. */
+    long getAcknowledgementLimit() {
+        boolean isOverdue = phase != Phase.IDLE && getPhaseDurationNs() > CONFIRMATION_TIMEOUT_NS;
+        return isOverdue || !proxy.eventLogs().canReplicate()
+                ? NO_FRAME
+                : Math.min(firstUnsubmittedFrameIndex, firstUnconfirmedFrameIndex);
+    }
+
+    /** Call it when the outstation has confirmed STARTDT. {@code links} are those that read the buffer. */
+    void startReplication(Supplier<List<ScadaLink>> links) {
+        setPhase(Phase.CLAIMING);
+        timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
+        claimLog(inherited -> {
+            hasInheritedBroadcastFailure = inherited.hasBroadcastFailed();
+            // A SCADA that has started this connection without a leader may already have later events.
+            if (buffer.getLastSequence() == 0 || links.get().stream().noneMatch(ScadaLink::isStarted)) {
+                proxy.metrics().droppedEvents().increment(buffer.prependEvents(inherited.asdus()));
+                links.get().forEach(link -> buffer.getEntries().forEach(link::sendEntry));
+            }
+        });
+    }
+
+    /** Buffers the event in the outstation's latest frame. */
+    EventBuffer.Entry addEvent(RawAsdu asdu) {
+        EventBuffer.Entry entry = new EventBuffer.Entry(asdu, buffer.getLastSequence() + 1);
+        proxy.metrics().droppedEvents().increment(buffer.addEntry(entry));
+        firstUnsubmittedFrameIndex = Math.min(firstUnsubmittedFrameIndex, channel.getReceivedCount() - 1);
+        return entry;
+    }
+
+    /** Call it after each frame. A steady flow of events is submitted by the timer, unless the outstation waits. */
+    void submitIfDue() {
+        if (phase == Phase.IDLE
+                && firstUnsubmittedFrameIndex != NO_FRAME
+                && (!hasSubmittedSinceTimer || channel.isBlockingStation())) {
+            submitChanges();
+        }
+    }
+
+    /** Leaves the buffered events to the next connection. */
+    void stopReplication() {
+        timer.cancel();
+        if (phase != Phase.STANDBY && phase != Phase.CLAIMING) {
+            proxy.eventLogs().submitUpdate(createUpdate(), isStored -> {});
+        }
+        setPhase(Phase.CLOSED);
+    }
+
+    private void claimLog(Consumer<EventLogUpdate> inheritanceListener) {
+        proxy.eventLogs()
+                .claimLog(
+                        station,
+                        inherited -> proxy.loop().execute(() -> {
+                            if (phase != Phase.CLOSED) {
+                                inheritanceListener.accept(inherited);
+                                generation = inherited.generation();
+                                submitted = null;
+                                submitChanges();
+                            }
+                        }));
+    }
+
+    private void checkTimers() {
+        hasSubmittedSinceTimer = false;
+        if (phase == Phase.IDLE) {
+            submitChanges();
+        } else if (phase == Phase.REJECTED && getPhaseDurationNs() > RECLAIM_DELAY_NS) {
+            // This connection has received all events itself.
+            phase = Phase.RECLAIMING;
+            claimLog(inherited -> {});
+        }
+        limitListener.run();
+    }
+
+    private void submitChanges() {
+        EventLogUpdate update = createUpdate();
+        // The log stays empty if the SCADA has already acknowledged the new events.
+        boolean isUnchanged = submitted != null
+                && submitted.hasBroadcastFailed() == update.hasBroadcastFailed()
+                && update.asdus().isEmpty()
+                && (submitted.removedSequence() == submitted.lastSequence()
+                        || submitted.removedSequence() == update.removedSequence());
+        if (!isUnchanged) {
+            submitted = update;
+            firstUnconfirmedFrameIndex = Math.min(firstUnconfirmedFrameIndex, firstUnsubmittedFrameIndex);
+            hasSubmittedSinceTimer = true;
+            setPhase(Phase.AWAITING_CONFIRMATION);
+            proxy.eventLogs().submitUpdate(update, isStored -> proxy.loop().execute(() -> handleResult(isStored)));
+        }
+        firstUnsubmittedFrameIndex = NO_FRAME;
+    }
+
+    private void handleResult(boolean isStored) {
+        if (phase == Phase.AWAITING_CONFIRMATION && isStored) {
+            firstUnconfirmedFrameIndex = NO_FRAME;
+            setPhase(Phase.IDLE);
+            limitListener.run();
+            submitIfDue();
+        } else if (phase == Phase.AWAITING_CONFIRMATION) {
+            setPhase(Phase.REJECTED);
+        }
+    }
+
+    private EventLogUpdate createUpdate() {
+        return new EventLogUpdate(
+                station,
+                generation,
+                buffer.getLastSequence() - buffer.getEntries().size(),
+                buffer.getLastSequence(),
+                buffer.listAsdusAfter(submitted == null ? 0 : submitted.lastSequence()),
+                channel.isAwaitingBroadcastReply());
+    }
+
+    private void setPhase(Phase newPhase) {
+        phase = newPhase;
+        phaseStartNs = proxy.loop().getMonotonicTimeNs();
+    }
+
+    private long getPhaseDurationNs() {
+        return proxy.loop().getMonotonicTimeNs() - phaseStartNs;
+    }
+}

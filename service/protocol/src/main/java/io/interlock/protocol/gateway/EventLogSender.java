@@ -1,0 +1,50 @@
+package io.interlock.protocol.gateway;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Function;
+
+/** Tracks which parts of the {@link EventLog}s the peer of one connection lacks. */
+public final class EventLogSender {
+    /** A message ends with the update that exceeds this size, so that large logs do not delay telemetry and commands. */
+    private static final int MESSAGE_BYTES = 256 << 10;
+
+    private final Map<String, Cursor> cursorsByStation = new HashMap<>();
+    private final SequencedSet<String> changedStations = new LinkedHashSet<>();
+
+    private record Cursor(long generation, long sequence) {}
+
+    public void markChanged(String station) {
+        changedStations.add(station);
+    }
+
+    public boolean hasUnsentChanges(String station) {
+        return changedStations.contains(station);
+    }
+
+    /** Returns the updates for the next message, those that have waited longest first. */
+    public List<EventLogUpdate> pollUpdates(Function<String, EventLog> logLookup) {
+        List<EventLogUpdate> updates = new ArrayList<>();
+        long byteCount = 0;
+        while (!changedStations.isEmpty() && byteCount < MESSAGE_BYTES) {
+            String station = changedStations.removeFirst();
+            EventLog log = logLookup.apply(station);
+            Cursor cursor = cursorsByStation.get(station);
+            EventLogUpdate update = log.createUpdate(
+                    cursor != null && cursor.generation() == log.getGeneration() ? cursor.sequence() : 0);
+            cursorsByStation.put(station, new Cursor(update.generation(), update.lastSequence()));
+            byteCount += update.asdus().stream().mapToInt(asdu -> asdu.length).sum();
+            updates.add(update);
+        }
+        return updates;
+    }
+
+    /** Forgets the changes of {@code station}, whose log the peer has replaced. */
+    public void discardChanges(String station) {
+        changedStations.remove(station);
+    }
+}

@@ -1,0 +1,250 @@
+package io.interlock.systemtests.proxy;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.StationLink;
+import io.interlock.core.testing.KnownBugs;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.transport.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An event that the outstation has seen acknowledged reaches the SCADA in order, whatever happens to its gateway. */
+class EventSurvivalTest extends AbstractProxyTest {
+    private static final String FEEDER_OPEN = "03010300050002000001";
+    private static final String FEEDER_CLOSED = "03010300050002000002";
+
+    private int eventCount;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kill",
+                "pause",
+                "reset",
+                "kill both",
+                "kill with the leader",
+                "kill after a failover",
+                "kill in turn"
+            })
+    void absentMasterGetsEachEventOnce(String fault) throws IOException {
+        startGateways(PROXY);
+        List<String> expected = new ArrayList<>(sendEvents(100));
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+
+        switch (fault) {
+            case "kill" -> gateways.get(first).kill();
+            case "pause" -> gateways.get(first).pause();
+            case "reset" -> outstation.closeConnections();
+            case "kill both" -> {
+                gateways.values().forEach(SimulatedProcess::kill);
+                startGateway(first);
+            }
+            case "kill with the leader" -> {
+                group.getLeader().cutPower();
+                gateways.get(first).kill();
+            }
+            case "kill after a failover" -> {
+                group.getLeader().cutPower();
+                expected.addAll(sendEvents(100));
+                gateways.values().forEach(SimulatedProcess::kill);
+                startGateway(second);
+            }
+            default -> {
+                gateways.get(first).kill();
+                runForMs(3_000);
+                expected.addAll(sendEvents(100));
+                startGateway(first);
+                waitForBothLinks();
+                gateways.get(second).kill();
+            }
+        }
+        runForMs(6_000);
+        expected.addAll(sendEvents(100));
+        if (fault.equals("pause")) {
+            gateways.get(first).resume();
+            runForMs(3_000);
+        }
+
+        scada = connectMaster(getLink().activeGateway());
+        runForMs(1_000);
+        assertThat(scada.received).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewayThatFailsDuringABurstLosesNoAcknowledgedEvent(boolean isMasterConnected) throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        if (isMasterConnected) {
+            connectMaster(first).connection.setReading(false);
+        }
+        outstation.requestInterceptor = request -> true;
+        runForMs(700);
+        LinkEnd connection = outstation.active;
+        long firstFrameIndex = connection.link.getAcknowledgedCount() + connection.link.getUnacknowledgedCount();
+        List<String> events = Stream.generate(this::createEvent).limit(4_000).toList();
+        events.forEach(connection::sendAsdu);
+        runForMs(30);
+
+        gateways.get(first).kill();
+        outstation.requestInterceptor = request -> false;
+        runForMs(5_000);
+        scada = connectMaster(getLink().activeGateway());
+        runForMs(3_000);
+
+        int acknowledgedCount = (int) (connection.link.getAcknowledgedCount() - firstFrameIndex);
+        assertThat(acknowledgedCount).isBetween(1, events.size() - 1);
+        assertThat(scada.received)
+                .startsWith(events.subList(0, acknowledgedCount).toArray(String[]::new));
+    }
+
+    @Test
+    void successorThatFailsDuringItsTakeoverLosesNothing() throws IOException {
+        startGateways(PROXY);
+        for (int trial = 0; trial < 30; trial++) {
+            List<String> events = sendEvents(3);
+            String successor = getStandbyGateway();
+            int startCount = outstation.starts.size();
+            outstation.active.connection.close("test");
+            while (outstation.starts.size() == startCount) {
+                world.runFor(MICROSECONDS.toNanos(100));
+            }
+            world.runFor(MICROSECONDS.toNanos(100L * trial));
+
+            gateways.get(successor).kill();
+            runForMs(5_000);
+            scada = connectMaster(getLink().activeGateway());
+            runForMs(2_000);
+
+            assertThat(scada.received).as("trial %d", trial).isEqualTo(events);
+            scada.connection.close("test");
+            startGateway(successor);
+            waitForBothLinks();
+        }
+    }
+
+    @Test
+    void outstationGetsNoAcknowledgementBeforeTheLeaderHasTheEvent() throws IOException {
+        startGateways(PROXY);
+        group.getReplicas().forEach(replica -> replica.getProcess().pause());
+
+        Stream.generate(this::createEvent).limit(10).forEach(outstation.active::sendAsdu);
+        runForMs(400);
+        assertThat(outstation.active.link.getUnacknowledgedCount()).isGreaterThanOrEqualTo(10);
+
+        runForMs(400);
+        assertThat(outstation.active.link.getUnacknowledgedCount()).isLessThan(8);
+    }
+
+    @Test
+    void standbyThatTheMasterStartsDuringAFailoverHasTheEvents() throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(10);
+        String standby = getStandbyGateway();
+
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        gateways.get(getLink().activeGateway()).kill();
+        runForMs(2_000);
+
+        assertThat(connectMaster(standby).received).isEqualTo(events);
+    }
+
+    @Test
+    void oldEventDoesNotFollowANewerOneWithoutALeader() throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        runForMs(6_000);
+        outstation.setPosition(2, "01");
+        resetActiveConnection();
+        scada = connectMaster(second);
+        outstation.setPosition(2, "02");
+        resetActiveConnection();
+        assertThat(scada.received).containsExactly(FEEDER_CLOSED);
+
+        scada = connectMaster(first);
+
+        assertThat(scada.isStarted()).isTrue();
+        assertThat(scada.received).isEmpty();
+    }
+
+    @Test
+    void pollsCorrectAnEventThatAnIsolatedGatewayHasAlreadyReplaced() throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        outstation.setPosition(2, "01");
+        runForMs(1_000);
+        group.getReplicas().forEach(replica -> world.partition(first, replica.getId()));
+        scada = connectMaster(first);
+        outstation.setPosition(2, "02");
+        runForMs(5_000);
+        assertThat(scada.received).containsExactly(FEEDER_OPEN, FEEDER_CLOSED);
+
+        scada = connectMaster(second);
+        runForMs(12_000);
+
+        assertThat(scada.received).containsExactly(FEEDER_OPEN, "03010200050002000002");
+    }
+
+    @Test
+    void losesTheEventsThatItAcknowledgesWithoutAQuorum() throws IOException {
+        startGateways(PROXY);
+        String standby = getStandbyGateway();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        List<String> events = sendEvents(10);
+        gateways.get(getLink().activeGateway()).kill();
+
+        scada = connectMaster(standby);
+        runForMs(3_000);
+
+        assertThat(scada.isStarted()).isTrue();
+        KnownBugs.expectFailure("known bug 10", () -> assertThat(scada.received).containsAll(events));
+    }
+
+    /** The outstation answers polls from a cache that never catches up. */
+    @Test
+    void believesACacheAfterLosingAnEventThatT2HasForced() throws IOException {
+        startGateways(PROXY);
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        outstation.active.sendAsdu("0301 0300 0500 030000 02");
+        runForMs(12_000);
+        gateways.get(getLink().activeGateway()).kill();
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(10_000);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        KnownBugs.expectFailure(
+                "known bug 3",
+                () -> assertThat(getState().getPointStatus("EARTH").reading().isUnknown())
+                        .isTrue());
+    }
+
+    private void resetActiveConnection() {
+        runForMs(3_000);
+        outstation.active.connection.close("test");
+        runForMs(100);
+    }
+
+    /** Returns a counter reading, which the gateway neither lists nor decodes. */
+    private String createEvent() {
+        return "0f0103000500640000%08x00".formatted(eventCount++);
+    }
+
+    private List<String> sendEvents(int count) {
+        List<String> events = Stream.generate(this::createEvent).limit(count).toList();
+        events.forEach(outstation.active::sendAsdu);
+        runForMs(2_000);
+        return events;
+    }
+}
