@@ -26,6 +26,9 @@ public final class ProofChecker {
     /** Bounds the recursion. A deeper proof is rejected. */
     public static final int MAX_DEPTH = 200;
 
+    /** A cut that needs more steps than this is checked on a cached enclosure, if one has its start. */
+    private static final int LOCAL_CUT_STEP_LIMIT = 512;
+
     private static final Junction UNKNOWN_JUNCTION = new Junction(true);
 
     private final Traversal traversal;
@@ -132,6 +135,30 @@ public final class ProofChecker {
 
     /** Returns true only if the atom of {@code cut} is false in all {@code worlds} that satisfy {@code assumptions}. */
     public static boolean checkCut(
+            WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
+        Atom atom = cut.atom();
+        if (cut.isFromTarget() || atom.isConnection()) {
+            return traverseCut(worlds, assumptions, cut, traversal, stepLimit);
+        }
+        // A small network needs no enclosure, but only there can a test compare it with an exhaustive oracle.
+        long localLimit = Math.min(
+                LOCAL_CUT_STEP_LIMIT, worlds.getFacts().getModel().getNodes().size() / 8);
+        StepCounter meter = traversal.getMeter();
+        EnclosureCache.Enclosure enclosure = traversal.enclosures.findEnclosure(atom);
+        if (enclosure != null
+                && (traverseCut(worlds, assumptions, cut, traversal, Math.min(stepLimit, localLimit))
+                        || enclosure.refutesAtom(atom, worlds, meter))) {
+            return true;
+        }
+        long firstStep = meter.getStepCount();
+        boolean isValid = traverseCut(worlds, assumptions, cut, traversal, stepLimit);
+        if (isValid && meter.getStepCount() - firstStep > localLimit) {
+            traversal.enclosures.addIsland(atom, worlds.getFacts(), traversal);
+        }
+        return isValid;
+    }
+
+    private static boolean traverseCut(
             WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
         Atom atom = cut.atom();
         Barrier barrier = Barrier.deriveFrom(assumptions, atom, worlds);

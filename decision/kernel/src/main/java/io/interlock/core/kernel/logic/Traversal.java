@@ -24,6 +24,8 @@ public final class Traversal {
     /** Replaces the parent of a node that the visitor has seen. */
     private static final int VISITED = -2;
 
+    final EnclosureCache enclosures = new EnclosureCache();
+
     private final Adjacency adjacency;
     private final StepCounter meter;
     private final Support.Recorder sharedRecorder = new Support.Recorder();

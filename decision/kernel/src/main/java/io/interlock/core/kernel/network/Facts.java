@@ -70,8 +70,8 @@ public record Facts(
         return new Facts(state, checkVersion, tripVersion, replacedKey, replacedStatus, newSubstitution, recorder);
     }
 
-    /** Returns a view that reports every read to {@code newRecorder}. */
-    public Facts withRecorder(Support.Recorder newRecorder) {
+    /** Returns a view that reports every read to {@code newRecorder}, if there is one. */
+    public Facts withRecorder(Support.@Nullable Recorder newRecorder) {
         return new Facts(state, checkVersion, tripVersion, replacedKey, replacedStatus, substitution, newRecorder);
     }
 

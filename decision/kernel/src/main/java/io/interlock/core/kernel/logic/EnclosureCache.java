@@ -1,0 +1,96 @@
+package io.interlock.core.kernel.logic;
+
+import static io.interlock.core.kernel.network.Feature.VOLTAGE;
+
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.FeatureIndex;
+import io.interlock.core.model.Adjacency;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest large islands that lacked a feature, so that the proofs of their permits do not each traverse one. An entry
+ * describes only the model, and every use reads the current values, so an outdated entry can fail but prove nothing false.
+ */
+final class EnclosureCache {
+    private static final int MAX_ENTRY_COUNT = 8;
+
+    /** Reading this many values of a list takes as long as visiting a node. */
+    private static final int READS_PER_STEP = 4;
+
+    private final List<Entry> entries = new ArrayList<>();
+
+    private record Entry(View view, Enclosure enclosure) {}
+
+    /** Any set of {@code nodes}, with all edges that leave it, and all its nodes that have a source or a sensor. */
+    record Enclosure(BitSet nodes, IntList nodeList, IntList leavingEdges, IntList voltageNodes) {
+        static Enclosure of(BitSet nodes, Facts facts) {
+            Adjacency adjacency = facts.getModel().getAdjacency();
+            FeatureIndex features = facts.getFeatureIndex();
+            Enclosure enclosure =
+                    new Enclosure(nodes, IntArrayList.toList(nodes.stream()), new IntArrayList(), new IntArrayList());
+            enclosure.nodeList.forEach(node -> {
+                for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                    if (!nodes.get(adjacency.getTarget(edge))) {
+                        enclosure.leavingEdges.add(edge);
+                    }
+                }
+                if (((features.getFixedFeatures(node) | features.getVariableFeatures(node)) & VOLTAGE) != 0) {
+                    enclosure.voltageNodes.add(node);
+                }
+            });
+            return enclosure;
+        }
+
+        /** Returns true only if {@code atom} is false in all {@code worlds}, because no path leaves the set or ends in it. */
+        boolean refutesAtom(Atom atom, WorldSet worlds, StepCounter meter) {
+            IntList ends = !atom.isConnection() && (atom.features() & ~VOLTAGE) == 0 ? voltageNodes : nodeList;
+            boolean isRefuted = nodes.get(atom.start());
+            int readCount = 0;
+            for (int index = 0; isRefuted && index < ends.size(); index++, readCount++) {
+                isRefuted = !worlds.isTarget(atom, ends.getInt(index), Truth.UNCERTAIN);
+            }
+            for (int index = 0; isRefuted && index < leavingEdges.size(); index++, readCount++) {
+                isRefuted = worlds.getEdgeValue(atom.frame(), leavingEdges.getInt(index)) == Truth.FALSE;
+            }
+            meter.addSteps(readCount / READS_PER_STEP);
+            return isRefuted;
+        }
+    }
+
+    /** Returns the enclosure that has the start of {@code atom} in its view, or null. */
+    @Nullable
+    Enclosure findEnclosure(Atom atom) {
+        for (Entry entry : entries) {
+            if (entry.view == atom.frame().view() && entry.enclosure.nodes.get(atom.start())) {
+                return entry.enclosure;
+            }
+        }
+        return null;
+    }
+
+    /** Stores the possible island of the start of {@code atom} in place of those that overlap it, unless it has a target. */
+    void addIsland(Atom atom, Facts facts, Traversal traversal) {
+        View view = atom.frame().view();
+        // This frame has no uncertain edge, so the barrier blocks all nodes or none.
+        IntList island = traversal.listRegion(
+                facts.withRecorder(null),
+                new Frame(view, Mode.POSSIBLE, null),
+                atom.start(),
+                new Barrier(atom.features()),
+                Long.MAX_VALUE);
+        if (island != null && !island.isEmpty()) {
+            BitSet nodes = new BitSet();
+            island.forEach(nodes::set);
+            entries.removeIf(entry -> entry.view == view && entry.enclosure.nodes.intersects(nodes));
+            entries.addFirst(new Entry(view, Enclosure.of(nodes, facts)));
+            if (entries.size() > MAX_ENTRY_COUNT) {
+                entries.removeLast();
+            }
+        }
+    }
+}
