@@ -220,6 +220,11 @@ public final class CommandEvaluator {
         }
 
         @Override
+        public boolean requestsWideRegions(Claim conflict) {
+            return search.requestsWideRegions(conflict);
+        }
+
+        @Override
         public int getRegionStepLimit(Claim conflict, SwitchMovement command) {
             return search.getRegionStepLimit(conflict, command);
         }

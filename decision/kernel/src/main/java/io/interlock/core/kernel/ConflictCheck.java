@@ -214,6 +214,8 @@ final class ConflictCheck {
                 || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
+                || (checker.prover().requestsWideRegions(claim)
+                        && regions.excludesDevice(obligation.movement().device(), groups))
                 || checker.isProven(claim);
         return isSafe ? null : claim;
     }

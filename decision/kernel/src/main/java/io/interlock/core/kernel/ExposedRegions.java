@@ -25,7 +25,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** Finds, from the device of one movement, the devices whose permits have an {@link Exposure} to it. */
 final class ExposedRegions {
@@ -33,6 +36,9 @@ final class ExposedRegions {
     private static final int SHORT_STEP_LIMIT = 48;
 
     private static final int LONG_STEP_LIMIT = 512;
+
+    /** Replaces {@link #LONG_STEP_LIMIT} for {@link #excludesDevice}. It covers many adjacent silent stations. */
+    private static final int WIDE_STEP_LIMIT = 16_384;
 
     /** A search without a barrier gets this fraction of the steps, because it ends only in a radial part of the grid. */
     private static final int RADIAL_LIMIT_DIVISOR = 4;
@@ -46,6 +52,8 @@ final class ExposedRegions {
 
     /** The searches from one terminal so far, which several exposures share. */
     private final Int2ObjectMap<Region> sides = new Int2ObjectOpenHashMap<>();
+
+    private final Map<Exposure, IntPredicate> wideRegions = new HashMap<>();
 
     /**
      * {@code nodes} and {@code points} are incomplete unless the search {@code isBounded} within {@code stepLimit}.
@@ -67,17 +75,40 @@ final class ExposedRegions {
 
     /** Adds a superset of the exposed devices to the empty list {@code points}, or returns false if any may be exposed. */
     boolean addDevices(Exposure exposure, IntList points) {
+        return addDevices(exposure, LONG_STEP_LIMIT, points);
+    }
+
+    private boolean addDevices(Exposure exposure, int longLimit, IntList points) {
         if (movement.isEarthingSwitch()) {
             return !movement.isClose()
                     || (exposure.supplied() & EARTH) == 0
-                    || addSide(exposure, movement.node1(), IdIndex.ABSENT, points);
+                    || addSide(exposure, movement.node1(), IdIndex.ABSENT, longLimit, points);
         }
         // A bypass and two energized sides are the same with the terminals exchanged.
         boolean isSymmetric = exposure.spansBothSides() && exposure.lacking() == NONE;
         return !movement.changesView(exposure.view())
-                || (addSide(exposure, movement.node1(), movement.node2(), points)
-                        && (isSymmetric || addSide(exposure, movement.node2(), movement.node1(), points))
-                        && (points.isEmpty() || extendSides(exposure.extent(), points)));
+                || (addSide(exposure, movement.node1(), movement.node2(), longLimit, points)
+                        && (isSymmetric || addSide(exposure, movement.node2(), movement.node1(), longLimit, points))
+                        && (points.isEmpty() || extendSides(exposure.extent(), longLimit, points)));
+    }
+
+    /** Returns true only if {@code device} is exposed in none of {@code groups}. All permits share its far longer searches. */
+    boolean excludesDevice(int device, long groups) {
+        for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
+            Exposure exposure = ExposureTable.getExposure(remaining);
+            if (exposure == null
+                    || wideRegions
+                            .computeIfAbsent(exposure, this::findExposedDevices)
+                            .test(device)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private IntPredicate findExposedDevices(Exposure exposure) {
+        IntList points = new IntArrayList();
+        return addDevices(exposure, WIDE_STEP_LIMIT, points) ? points::contains : device -> true;
     }
 
     /**
@@ -116,7 +147,7 @@ final class ExposedRegions {
     }
 
     /** Adds the devices whose close can load a disconnector among {@code points}, or returns false. */
-    private boolean extendSides(Extent extent, IntList points) {
+    private boolean extendSides(Extent extent, int longLimit, IntList points) {
         IntList ends = new IntArrayList();
         points.forEach(point -> {
             if (worlds.givesFeature(open, point, extent.disconnectorFeature, Truth.TRUE)) {
@@ -132,13 +163,13 @@ final class ExposedRegions {
                         open.withView(View.WITHOUT_BREAKERS).withPosition(movement.device(), true),
                         ends,
                         Barrier.NONE,
-                        LONG_STEP_LIMIT)
-                : searchRegion(movement.getFrameAfter(), ends, new Barrier(SOURCE), LONG_STEP_LIMIT);
+                        longLimit)
+                : searchRegion(movement.getFrameAfter(), ends, new Barrier(SOURCE), longLimit);
         return addRegion(region, points);
     }
 
     /** Adds the points for the case that {@code near} lacks the features, or returns false. An earthing switch has no {@code far} terminal. */
-    private boolean addSide(Exposure exposure, int near, int far, IntList points) {
+    private boolean addSide(Exposure exposure, int near, int far, int longLimit, IntList points) {
         // A side without a barrier includes every side with one. Each extent needs a permit or an unknown reading
         // there.
         Region whole = getSide(exposure.view(), near, NONE, shortLimit / RADIAL_LIMIT_DIVISOR);
@@ -147,7 +178,7 @@ final class ExposedRegions {
                 || addSideWithin(exposure, near, far, shortLimit, points)
                 || ((far == IdIndex.ABSENT || !Status.isSilent(facts.getStatus(movement.device())))
                         && checker.isLemmaProven(exposure.defineSides(open, near, far, facts.getModel()), facts))
-                || addSideWithin(exposure, near, far, LONG_STEP_LIMIT, points);
+                || addSideWithin(exposure, near, far, longLimit, points);
     }
 
     private boolean addSideWithin(Exposure exposure, int near, int far, int stepLimit, IntList points) {

@@ -26,6 +26,11 @@ public interface Prover {
         return 0;
     }
 
+    /** Returns whether a proof of {@code conflict} may cost more than searching the command's regions far beyond its station. */
+    default boolean requestsWideRegions(Claim conflict) {
+        return false;
+    }
+
     /** Reports that the latest proof is invalid, and returns whether to ask for its claim again. */
     default boolean offersRetry() {
         return false;

@@ -178,6 +178,11 @@ public final class ProofCache {
         }
 
         @Override
+        public boolean requestsWideRegions(Claim conflict) {
+            return search.requestsWideRegions(conflict);
+        }
+
+        @Override
         public boolean offersRetry() {
             isRetry = !offered.steps().isEmpty();
             return isRetry;

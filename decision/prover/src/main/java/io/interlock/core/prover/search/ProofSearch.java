@@ -17,11 +17,13 @@ import io.interlock.core.kernel.rules.Rules;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,6 +43,9 @@ public final class ProofSearch implements Prover {
     /** The steps for a proof that only saves later work. */
     private static final long OPTIONAL_SEARCH_STEPS = 1_500;
 
+    /** The steps for the conflict of a state rule before the kernel widens its regions. */
+    private static final long EARLY_CONFLICT_STEPS = 8_000;
+
     private final Workspace workspace;
     private long stepLimit;
     private final Predicate<ReasonCode> isLocked;
@@ -52,6 +57,9 @@ public final class ProofSearch implements Prover {
 
     /** The results for conflicts whose proof the kernel has not asked for yet. */
     private final IdentityHashMap<Claim, Solution> earlySolutions = new IdentityHashMap<>(1);
+
+    /** The rules for which a conflict has needed more than {@link #EARLY_CONFLICT_STEPS}. */
+    private final Set<ReasonCode> costlyRules = EnumSet.noneOf(ReasonCode.class);
 
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
@@ -179,6 +187,28 @@ public final class ProofSearch implements Prover {
         Solution routed = earlySolutions.computeIfAbsent(conflict, unused -> search.findSolution(lastViolation));
         remainingConflictSteps -= budget.getUsedSteps();
         return routed == null ? search.getRegionStepLimit() : 0;
+    }
+
+    /** A dispatched close at a silent station needs cases for each unknown switch there, even if it is far from the command. */
+    @Override
+    public boolean requestsWideRegions(Claim conflict) {
+        if (!ReasonCode.STATE_RULES.contains(conflict.rule()) || isExhausted()) {
+            return false;
+        }
+        if (!costlyRules.contains(conflict.rule())) {
+            Budget budget = new Budget(workspace, Math.min(remainingConflictSteps, EARLY_CONFLICT_STEPS));
+            if (lastViolation != null) {
+                suggestWorld(conflict, lastViolation.activePoints());
+            }
+            Solution early = earlySolutions.computeIfAbsent(
+                    conflict, unused -> solveWithin(conflict.formula(), conflict.facts(), budget));
+            remainingConflictSteps -= budget.getUsedSteps();
+            if (early instanceof Solution.Undecided) {
+                earlySolutions.remove(conflict);
+                costlyRules.add(conflict.rule());
+            }
+        }
+        return costlyRules.contains(conflict.rule());
     }
 
     /** After an undecided conflict, the search continues for a certain one. */
