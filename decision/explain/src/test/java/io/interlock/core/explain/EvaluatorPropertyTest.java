@@ -22,6 +22,7 @@ import io.interlock.core.prover.search.ProofCodec;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.topology.Coloring;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.oracle.Oracle;
 import io.interlock.oracle.OracleCode;
 import io.interlock.oracle.OracleColor;
@@ -39,6 +40,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Compares the evaluator with the exhaustive oracle. {@code -Drules.seeds=N} scales the number of networks, and {@code -Drules.firstSeed=N} selects others. */
@@ -323,23 +325,8 @@ class EvaluatorPropertyTest {
         LongStream rareSeeds =
                 LongStream.of(71_000_427, 71_001_524, 71_001_822, 71_023_151, 71_035_497, 71_039_286, 73_029_819);
         forEachCase(LongStream.concat(LongStream.range(0, SEED_COUNT / 5), rareSeeds), 1, testCase -> {
-            TopologyState original = testCase.scenario().getState();
-            TopologyState rebuilt = new TopologyState(testCase.getModel());
-            for (int point = testCase.getModel().getPoints().size() - 1; point >= 0; point--) {
-                original.getOutstanding(point).forEach(rebuilt::putOutstanding);
-                rebuilt.setReading(point, original.getReading(point));
-            }
-            original.getRetainedReadings().listEntries(0).forEach(rebuilt.getRetainedReadings()::addEntry);
-            original.getRecentTrips().listTrips().forEach(rebuilt.getRecentTrips()::addTrip);
-            IntStream.range(0, testCase.getModel().getNodes().size()).forEach(node -> {
-                int section = testCase.getModel().getNodeSection(node);
-                rebuilt.setHolds(section, original.getHolds(section));
-                original.getPortableEarths(node).forEach(earth -> rebuilt.addPortableEarth(node, earth));
-            });
-            for (TopologyState state : List.of(rebuilt, original.copy())) {
-                CommandEvaluator checker =
-                        new CommandEvaluator(state, testCase.scenario().getModes(), ReadingAges.UNAVAILABLE);
-                assertThat(checker.checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel())))
+            for (Verdict verdict : checkWithoutHistory(testCase)) {
+                assertThat(verdict)
                         .extracting(Verdict::reasons, Verdict::preemptions, Verdict::notes)
                         .containsExactly(
                                 testCase.verdict().reasons(),
@@ -347,6 +334,43 @@ class EvaluatorPropertyTest {
                                 testCase.verdict().notes());
             }
         });
+    }
+
+    /** In these networks, a conflict reaches the work limit unless a cached proof or support saves part of the search. */
+    @Test
+    void leavesAConflictUndecidedDependingOnEarlierRequests() {
+        LongAdder differenceCount = new LongAdder();
+        forEachCase(
+                LongStream.of(62_594, 69_729).map(seed -> seed - FIRST_SEED),
+                1,
+                testCase -> differenceCount.add(checkWithoutHistory(testCase).stream()
+                        .filter(verdict ->
+                                !verdict.reasons().equals(testCase.verdict().reasons()))
+                        .count()));
+
+        KnownBugs.expectFailure(
+                "known bug 30", () -> assertThat(differenceCount.sum()).isZero());
+    }
+
+    /** Checks the command on a rebuilt state, and on a copy. */
+    private static List<Verdict> checkWithoutHistory(Case testCase) {
+        TopologyState original = testCase.scenario().getState();
+        TopologyState rebuilt = new TopologyState(testCase.getModel());
+        for (int point = testCase.getModel().getPoints().size() - 1; point >= 0; point--) {
+            original.getOutstanding(point).forEach(rebuilt::putOutstanding);
+            rebuilt.setReading(point, original.getReading(point));
+        }
+        original.getRetainedReadings().listEntries(0).forEach(rebuilt.getRetainedReadings()::addEntry);
+        original.getRecentTrips().listTrips().forEach(rebuilt.getRecentTrips()::addTrip);
+        IntStream.range(0, testCase.getModel().getNodes().size()).forEach(node -> {
+            int section = testCase.getModel().getNodeSection(node);
+            rebuilt.setHolds(section, original.getHolds(section));
+            original.getPortableEarths(node).forEach(earth -> rebuilt.addPortableEarth(node, earth));
+        });
+        return Stream.of(rebuilt, original.copy())
+                .map(state -> new CommandEvaluator(state, testCase.scenario().getModes(), ReadingAges.UNAVAILABLE)
+                        .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel())))
+                .toList();
     }
 
     /** Asserts the oracle's violations for a portable earth at {@code node}, and its conflict unless one is locked. */

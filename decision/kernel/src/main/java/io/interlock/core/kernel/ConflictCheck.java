@@ -58,6 +58,9 @@ final class ConflictCheck {
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
     private int deferralCount;
 
+    /** The groups whose regions a longer search cannot reduce. */
+    private long boundedGroups;
+
     ConflictCheck(RuleCheck rules, PermitIndex index) {
         this.rules = rules;
         this.index = index;
@@ -110,7 +113,9 @@ final class ConflictCheck {
             long group = Long.lowestOneBit(groups);
             Exposure exposure = ExposureTable.getExposure(group);
             IntList devices = new IntArrayList();
-            if ((exposure == null || !regions.addDevices(exposure, devices)) && mayCount(group)) {
+            if (exposure != null && regions.addDevices(exposure, devices)) {
+                boundedGroups |= group;
+            } else if (mayCount(group)) {
                 devices = (group & indexedGroups) == 0
                         ? IntList.of(rules.facts().state().listOutstandingDevices())
                         : listUnwatched(group, watchers);
@@ -214,7 +219,8 @@ final class ConflictCheck {
                 || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
-                || (checker.prover().requestsWideRegions(claim)
+                || ((groups & boundedGroups) == 0
+                        && checker.prover().requestsWideRegions(claim)
                         && regions.excludesDevice(obligation.movement().device(), groups))
                 || checker.isProven(claim);
         return isSafe ? null : claim;

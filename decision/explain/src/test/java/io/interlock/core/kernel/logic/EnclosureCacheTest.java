@@ -44,8 +44,8 @@ class EnclosureCacheTest {
     }
 
     @Test
-    void traversesADeadIslandOnlyForItsFirstProof() {
-        assertThat(checkIslandCut(facts, Frame.CONDUCTING)).isTrue();
+    void traversesADeadIslandOnlyForItsFirstProofs() {
+        cacheIsland();
         long firstStep = traversal.getMeter().getStepCount();
 
         assertThat(checkIslandCut(facts, fixPosition("B7", false))).isTrue();
@@ -56,7 +56,7 @@ class EnclosureCacheTest {
     @ParameterizedTest
     @CsvSource({"TIE, CLOSED", "TIE, STALE", "V, LIVE", "V, STALE"})
     void rejectsTheCutAndItsSupportOnceTheIslandMayHaveVoltage(String point, Reading reading) {
-        assertThat(checkIslandCut(facts, Frame.CONDUCTING)).isTrue();
+        cacheIsland();
         Support.Recorder recorder = traversal.resetRecorder();
         assertThat(checkIslandCut(facts.withRecorder(recorder), Frame.CONDUCTING))
                 .isTrue();
@@ -71,7 +71,7 @@ class EnclosureCacheTest {
 
     @Test
     void rejectsACutWhoseFrameClosesTheBoundary() {
-        assertThat(checkIslandCut(facts, Frame.CONDUCTING)).isTrue();
+        cacheIsland();
 
         assertThat(checkIslandCut(facts, fixPosition("TIE", true))).isFalse();
     }
@@ -109,6 +109,11 @@ class EnclosureCacheTest {
                 .withPosition(random.nextInt(network.getSwitchCount()), random.nextBoolean());
         int features = random.nextBoolean() ? Feature.VOLTAGE : 1 << random.nextInt(15);
         return new Atom(frame, random.nextInt(network.getNodes().size()), features, IdIndex.ABSENT, null);
+    }
+
+    private void cacheIsland() {
+        assertThat(checkIslandCut(facts, Frame.CONDUCTING)).isTrue();
+        assertThat(checkIslandCut(facts, Frame.CONDUCTING)).isTrue();
     }
 
     private Frame fixPosition(String device, boolean isClosed) {

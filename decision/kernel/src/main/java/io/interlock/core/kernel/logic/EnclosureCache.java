@@ -24,6 +24,8 @@ final class EnclosureCache {
 
     private final List<Entry> entries = new ArrayList<>();
 
+    private long traversalCount;
+
     private record Entry(View view, Enclosure enclosure) {}
 
     /** Any set of {@code nodes}, with all edges that leave it, and all its nodes that have a source or a sensor. */
@@ -73,8 +75,16 @@ final class EnclosureCache {
         return null;
     }
 
-    /** Stores the possible island of the start of {@code atom} in place of those that overlap it, unless it has a target. */
-    void addIsland(Atom atom, Facts facts, Traversal traversal) {
+    /** Counts a long traversal, and returns true for every second one: an entry costs another, which a single use does not repay. */
+    boolean countTraversal() {
+        return ++traversalCount % 2 == 0;
+    }
+
+    /**
+     * Stores the possible island of the start of {@code atom} in place of those that overlap it, unless it has a target or
+     * needs more than {@code stepLimit} steps.
+     */
+    void addIsland(Atom atom, Facts facts, Traversal traversal, long stepLimit) {
         View view = atom.frame().view();
         // This frame has no uncertain edge, so the barrier blocks all nodes or none.
         IntList island = traversal.listRegion(
@@ -82,7 +92,7 @@ final class EnclosureCache {
                 new Frame(view, Mode.POSSIBLE, null),
                 atom.start(),
                 new Barrier(atom.features()),
-                Long.MAX_VALUE);
+                stepLimit);
         if (island != null && !island.isEmpty()) {
             BitSet nodes = new BitSet();
             island.forEach(nodes::set);

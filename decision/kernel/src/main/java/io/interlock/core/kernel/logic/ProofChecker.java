@@ -152,8 +152,10 @@ public final class ProofChecker {
         }
         long firstStep = meter.getStepCount();
         boolean isValid = traverseCut(worlds, assumptions, cut, traversal, stepLimit);
-        if (isValid && meter.getStepCount() - firstStep > localLimit) {
-            traversal.enclosures.addIsland(atom, worlds.getFacts(), traversal);
+        long usedSteps = meter.getStepCount() - firstStep;
+        if (isValid && usedSteps > localLimit && traversal.enclosures.countTraversal()) {
+            // An island far larger than the cut would save nothing.
+            traversal.enclosures.addIsland(atom, worlds.getFacts(), traversal, 2 * usedSteps);
         }
         return isValid;
     }
