@@ -34,7 +34,7 @@ const COLUMNS = {
     order.state === "READY" && order.waitsFor.length > 0
       ? [createBadge("WAITING"), ` for ${formatCount(order.waitsFor.length, "order")}`]
       : createBadge(isStoppedOrder(order) ? "STOPPED" : order.state),
-  Steps: (order) => createProgress(order.completedStepCount, order.stepCount),
+  "Steps done in sequence": (order) => createProgress(order.completedStepCount, order.stepCount),
   Author: (order) => order.author,
   Operator: (order) => order.operator,
   Written: (order) => createElement("time", {}, formatTime(order.createdAtWallTimeMs)),

@@ -179,8 +179,12 @@ final class Browser implements AutoCloseable {
         executeScript("window.fetch = originalFetch; window.releaseRequests?.()");
     }
 
-    /** Runs the displayed order to its end. On a loaded machine, stale data can stop the run, which is then confirmed again. */
     void runAllSteps() {
+        runStepsUntil("All steps are completed.");
+    }
+
+    /** Runs the displayed order until its panel has {@code expected}. A run that stale data stops is confirmed again. */
+    void runStepsUntil(String expected) {
         clickButton("Run all steps…");
         waitUntil(() -> (String) executeScript("""
                         const panel = document.querySelector('aside');
@@ -191,7 +195,7 @@ final class Browser implements AutoCloseable {
                             (document.querySelector('dialog[open] .primary') ?? restartButton)?.click();
                         }
                         return panel.textContent;
-                        """), text -> text.contains("All steps are completed."));
+                        """), text -> text.contains(expected));
     }
 
     void setWindowWidth(int width) {

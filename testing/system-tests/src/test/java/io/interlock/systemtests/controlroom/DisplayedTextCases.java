@@ -8,6 +8,7 @@ import io.interlock.client.Session;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
+import io.interlock.core.api.User;
 import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.model.Action;
 import java.util.List;
@@ -88,6 +89,72 @@ abstract class DisplayedTextCases extends AbstractConsoleCases {
         assertThat(browser.countElements("aside .preview")).isZero();
         browser.restoreRequests();
         browser.waitForElement(".decision [data-value=REFUSED]");
+    }
+
+    @Test
+    void removesTheNoteAboutAnOverrideWithItsStep() {
+        String feeder = "S10.33.F1.Q0";
+        Session session = cluster.openSession("operator1");
+        List<ScheduleStep> steps = List.of(
+                new ScheduleStep(BREAKER, Action.OPEN, false, null),
+                new ScheduleStep(feeder, Action.OPEN, false, null),
+                new ScheduleStep(BREAKER, Action.CLOSE, false, null));
+        String id = session.getOrders()
+                .createOrder("Override", steps, false, List.of())
+                .join()
+                .id();
+        session.getOrders().startOrder(id, false).join();
+        browser.openPage("orders?id=" + id);
+        browser.runStepsUntil("Step 2 needs an override.");
+        cluster.updateField("/devices/" + feeder, "{'position': 'OPEN'}");
+        try {
+            browser.waitForText("aside h2", "Step 3");
+
+            assertThat(browser.executeScript("return document.querySelector('aside').textContent"))
+                    .asString()
+                    .doesNotContain("needs an override");
+        } finally {
+            session.getOrders().cancelOrder(id).join();
+            moveDevice(session, feeder, Action.CLOSE);
+            moveDevice(session, BREAKER, Action.CLOSE);
+        }
+    }
+
+    @Test
+    void showsNoEmptyAdviceForASwitchThatIsInPosition() {
+        browser.searchElement(BREAKER);
+        browser.clickButton("Close");
+        browser.clickButton("Request permit");
+        browser.waitForElement(".decision ~ [data-code=ALREADY_IN_POSITION]");
+        waitUntil(
+                () -> (String) browser.executeScript("return document.querySelector('aside').textContent"),
+                text -> !text.contains("What would clear this?"));
+
+        assertThat(browser.countElements(".remedy")).isZero();
+    }
+
+    @Test
+    void namesTheWindingOfAPortableEarthInItsDialog() {
+        browser.executeScript("""
+                return import('/console/tag-actions.js').then(actions => document.querySelector('main').prepend(
+                    actions.createTagActions(
+                        {id: 't', kind: 'PORTABLE_EARTH', transformer: 'S2.T1', node: 'S2.132.T1', owners: ['operator1']})));
+                """);
+        browser.clickButton("Remove…");
+
+        browser.waitForText("dialog h2", "winding S2.132.T1");
+    }
+
+    @Test
+    void updatesTheAreaInTheTooltipOfTheHeader() {
+        User user = cluster.openSession("operator1").getUser().join();
+        browser.waitForElement("header .user[title$='all stations']");
+        applyChange(new AdminAction.UpdateUser(new User(user.name(), user.roles(), false, List.of(), false)));
+        try {
+            browser.waitForElement("header .user[title$='no station']");
+        } finally {
+            applyChange(new AdminAction.UpdateUser(user));
+        }
     }
 
     @Test
