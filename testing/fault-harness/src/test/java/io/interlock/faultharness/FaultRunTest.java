@@ -35,6 +35,7 @@ class FaultRunTest {
         assertThat(report.getCaseCount(Promise.RECOVERY)).isEqualTo(4);
         assertThat(report.getCaseCount(Promise.FRESH_READINGS)).isPositive();
         assertThat(report.getCaseCount(Promise.ORDER_RECORDS)).isPositive();
+        assertThat(report.getCaseCount(Promise.TRIP_RECORDS)).isPositive();
     }
 
     @ParameterizedTest

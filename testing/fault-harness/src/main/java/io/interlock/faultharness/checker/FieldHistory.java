@@ -307,6 +307,15 @@ final class FieldHistory {
         return matchesAllSamples(device, startNs, endNs, Sample::isInTravel);
     }
 
+    /** Returns whether the service reads {@code device} as in travel between the two times, if its station is fresh. */
+    boolean hasSettledTravel(Grid.Point device, long startNs, long endNs) {
+        return matchesAllSamples(
+                device,
+                startNs - getMaxReportDelayNs(device.station()),
+                endNs,
+                sample -> sample.isInTravel() && !sample.isHidden());
+    }
+
     /** Returns whether the contact of {@code point} moved without a command from {@code startNs} to {@code endNs}. */
     boolean hasTripped(Grid.Point point, long startNs, long endNs) {
         Long timeNs = getTripTimesNs(point).ceiling(startNs);

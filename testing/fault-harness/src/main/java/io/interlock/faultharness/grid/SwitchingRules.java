@@ -55,6 +55,15 @@ public final class SwitchingRules {
                 && new SwitchingRules(world, disconnector, false).isUnderLoad();
     }
 
+    /** Returns whether {@code disconnector} is under load while the commanded device is closed, and cannot be otherwise. */
+    public boolean newlyLoads(Grid.Point disconnector) {
+        World before = world.withValue(disconnector, Value.OFF);
+        IntPredicate mayBeInfeed = world.mayHaveAddedLoad().or(grid::hasLoad).or(before::mayBeLive);
+        return new SwitchingRules(world.withValue(device, Value.ON), disconnector, false).isUnderLoad()
+                && !disconnector.testEitherSide((near, far) ->
+                        before.reachesPossibly(near, before::mayBeLive) && before.reachesPossibly(far, mayBeInfeed));
+    }
+
     private Optional<String> findEarthingViolation() {
         if (world.reachesCertainly(device.node1(), world::hasLiveSensor)) {
             return Optional.of("VOLTAGE_PRESENT");

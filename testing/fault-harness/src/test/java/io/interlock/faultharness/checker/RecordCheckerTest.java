@@ -96,6 +96,18 @@ class RecordCheckerTest {
         assertViolation(expected);
     }
 
+    /** Closing A.Q0 gives A.Q9 a source. Its other side has one only if B.Q0 is closed. */
+    @ParameterizedTest
+    @CsvSource({"B.Q9 B.Q0, 2, true", "B.Q9 B.Q0, 4, false", "B.Q9, 2, false"})
+    void findsCloseThatLoadsADisconnectorInTravel(String closedDevices, double travelTime, boolean isViolation)
+            throws IOException {
+        run.closeAtStart(closedDevices.split(" "));
+        run.reportPosition(travelTime, "A.Q9", "INTERMEDIATE");
+        run.decideClose(5, "PERMITTED", "A.Q0", "p1");
+        assertThat(run.checkRecord(directory).getViolatedPromises().contains(Promise.DISCONNECTOR_IN_TRAVEL))
+                .isEqualTo(isViolation);
+    }
+
     @Test
     void findsPermitForStaleDevice() throws IOException {
         run.delayStation("A", 1, 20, 3_000);
