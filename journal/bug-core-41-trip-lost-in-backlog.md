@@ -8,9 +8,11 @@ backlog began, and took every such position for a repetition. The same leader ma
 
 **Fix.**
 
+- A switch's event ends the backlog if its time tag is at least 2 s later than the first reply, and at most 2 s ahead of the gateway's clock.
 - A leader that has not seen the start of a backlog records its movements.
 - If a close of a released switch is still taken for a repetition, the station's releases end.
 
 **Cost.** A leader change during a real backlog can record a trip twice. A repeated close can end releases needlessly.
+An RTU whose clock is over 2 s ahead can have a queued trip recorded twice. Without valid time tags, the movements of core-42 are still not recorded, and only the releases end.
 
-**Tests.** `StreamMergerTest.recordsATripInABacklogThatBeganInAnEarlierTerm` and `endsAReleaseIfARepeatedTripMayBeANewOne`.
+**Tests.** `StreamMergerTest.recordsATripInABacklogThatBeganInAnEarlierTerm` and `endsAReleaseIfARepeatedTripMayBeANewOne`; `Iec104BacklogTest.endsTheBacklogOfABusyStationAtAnEventWithALaterTimeTag`.

@@ -19,3 +19,9 @@ events](unconfirmed-events.md)). The rate limit of archived movements is unchang
 **Failed attempt.** Forgetting all overtaken events on an idle connection recorded a false trip for an RTU that holds its events back
 (`ProxyTransparencyTest.eventsThatAReplyHasOvertakenRaiseNoTrip`). The wait now ends only at an event that cannot be the overtaken one.
 After an even number of lost events of one switch, it therefore still lasts 15 s.
+
+**Time tags.** An event whose tag is at least 2 s later than the overtaking reply now ends the wait, also on a busy connection and after an even number of lost events
+(`Iec104BacklogTest.stopsWaitingForALostEventOfABusyStationAtALaterTimeTag`). An RTU whose clock is over 2 s ahead can then give a false trip if its events are delayed too.
+
+**Still open.** In the first 2 s, or without valid tags, OPEN and CLOSED events after a reply that showed CLOSED are the same frames for a trip and reclose as for a refresh
+and the overtaken event. Only a bound on the RTU's clock or its queue could tell them apart, and the protocol gives neither. It takes an event that was lost without an overflow signal.

@@ -9,10 +9,13 @@ import io.interlock.core.model.Position;
 import io.interlock.core.testing.KnownBugs;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.station.SwitchState;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,10 +86,7 @@ class Iec104BacklogTest extends AbstractIec104Test {
     @Test
     void endsABacklogOnlyOnceTheStationIsIdle() {
         signalOverflow();
-        for (int count = 0; count < 200; count++) {
-            sendNoise();
-            runForMs(50);
-        }
+        sendNoiseForTenSeconds();
         sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
         runForMs(2_000);
         assertThat(leader.getPassedPositions("A")).isEmpty();
@@ -97,6 +97,18 @@ class Iec104BacklogTest extends AbstractIec104Test {
         assertThat(leader.getPassedPositions("A")).containsExactly(Position.CLOSED);
     }
 
+    /** The stream is 10 s old. */
+    @ParameterizedTest
+    @CsvSource({"100, false", "5000, false", "9000, true", "60000, true", "-5000, true", ", true"})
+    void endsTheBacklogOfABusyStationAtAnEventWithALaterTimeTag(Long tagAgeMs, boolean isBacklog) {
+        signalOverflow();
+        sendNoiseForTenSeconds();
+        sendTaggedPositions(tagAgeMs, InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
+        runForMs(650);
+        assertThat(isBacklog ? listBacklogPositions() : leader.getPassedPositions("A"))
+                .containsExactly(Position.CLOSED);
+    }
+
     @Test
     void stopsWaitingForALostEventOnceTheStationIsIdle() {
         station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
@@ -105,6 +117,17 @@ class Iec104BacklogTest extends AbstractIec104Test {
         runForMs(650);
 
         assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN);
+    }
+
+    /** The older events are a refresh, and the overtaken event. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "10000, 0"})
+    void stopsWaitingForALostEventOfABusyStationAtALaterTimeTag(long tagAgeMs, int passedCount) {
+        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
+        sendNoiseForTenSeconds();
+        sendTaggedPositions(tagAgeMs, InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
+        runForMs(650);
+        assertThat(leader.getPassedPositions("A")).hasSize(passedCount);
     }
 
     @Test
@@ -151,6 +174,27 @@ class Iec104BacklogTest extends AbstractIec104Test {
 
     private void sendNoise() {
         station.sendEvent(AsduType.M_ME_NC_1, 3, Float.floatToIntBits(131));
+    }
+
+    private void sendNoiseForTenSeconds() {
+        for (int count = 0; count < 200; count++) {
+            sendNoise();
+            runForMs(50);
+        }
+    }
+
+    /** A null {@code ageMs} gives the events an invalid time tag. */
+    private void sendTaggedPositions(Long ageMs, int... states) {
+        long timeTag = ageMs == null
+                ? 0
+                : TimeTag.encodeInstant(START_TIME.plusNanos(world.getTimeNs()).minusMillis(ageMs), ZoneOffset.UTC);
+        for (int state : states) {
+            station.sendAsdu(Asdu.of(
+                    AsduType.M_DP_TB_1,
+                    Cause.SPONTANEOUS,
+                    FakeOutstation.COMMON_ADDRESS,
+                    List.of(new InformationObject(1, state, 0, timeTag))));
+        }
     }
 
     private void sendPositions(int... states) {

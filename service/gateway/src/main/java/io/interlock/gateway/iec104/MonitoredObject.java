@@ -7,7 +7,9 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 import io.interlock.gateway.stream.RawValue;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * returned it, and both the latest event and all data since that poll was sent agree with it.
  */
 final class MonitoredObject {
+    private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(2);
+
     private final StationReadings station;
     private final PointAddress point;
     private final int pointIndex;
@@ -141,10 +145,20 @@ final class MonitoredObject {
         return needsPoll;
     }
 
-    /** Applies the {@code timeTag} of the next event. Only a switch's counts, because measurements may have their own queue. */
+    /**
+     * Applies the {@code timeTag} of the next event, unless it is in the future of {@code clock}. Only a switch's counts, because
+     * measurements may have their own queue. A wrong tag can make a repeated movement count as new, but never affects a reading.
+     */
     void applyTimeTag(long timeTag, RequestSender clock, long nowNs) {
-        if (point.type().isSwitch()) {
-            station.applyTimeTag(getCommonAddress(), timeTag, clock, nowNs);
+        if (point.type().isSwitch() && (station.hasBacklog(getCommonAddress()) || movements.awaitsEvent(nowNs))) {
+            TimeTag.computeInterval(
+                            timeTag, clock.createTimeTag(station.getSettings().getZone()))
+                    .map(age -> age.plus(MAX_CLOCK_OFFSET))
+                    .filter(maxAge -> !maxAge.isNegative())
+                    .ifPresent(maxAge -> {
+                        station.recordEventTime(getCommonAddress(), nowNs - maxAge.toNanos());
+                        movements.recordEventTime(nowNs - maxAge.toNanos());
+                    });
         }
     }
 

@@ -66,6 +66,17 @@ final class MovementFilter {
         }
     }
 
+    boolean awaitsEvent(long nowNs) {
+        return countOvertakenMovements(nowNs) > 0;
+    }
+
+    /** Records that the next event occurred after {@code earliestNs}. Events keep their order, so earlier ones are lost. */
+    void recordEventTime(long earliestNs) {
+        if (earliestNs - lastOvertakeNs >= 0) {
+            overtakenCount = 0;
+        }
+    }
+
     private int countOvertakenMovements(long nowNs) {
         return nowNs - lastOvertakeNs < MAX_EVENT_DELAY_NS ? overtakenCount : 0;
     }

@@ -281,6 +281,9 @@ final class Poller {
             }
             unterminatedReply.acceptObject(cause, received.address(), phase == Phase.CONFIRMED);
             int value = object.decodeValue(asdu.type(), received);
+            if (isEvent && asdu.type().hasTimeTag()) {
+                object.applyTimeTag(received.timeTag(), sender, nowNs);
+            }
             boolean isOwnRead = cause == Cause.REQUESTED && !reader.acceptRelayedResponse(received.address());
             boolean isReadReply = isOwnRead && reader.acceptResponse(received.address(), nowNs);
             isOwnResponse |= isReadReply || (isOwnRead && reader.acceptOverdueResponse(received.address()));

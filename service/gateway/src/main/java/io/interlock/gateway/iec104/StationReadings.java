@@ -10,9 +10,7 @@ import io.interlock.core.model.Action;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.RawValue;
-import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,8 +28,6 @@ final class StationReadings {
 
     /** Ends the backlog of a station that is never idle. */
     private static final long MAX_INITIAL_BACKLOG_NS = SECONDS.toNanos(60);
-
-    private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(2);
 
     private final StationMonitor monitor;
     private final IdleDetector idleDetector;
@@ -209,18 +205,14 @@ final class StationReadings {
         return lastEarlyEventNs != null && nowNs - lastEarlyEventNs < MAX_INITIAL_BACKLOG_NS;
     }
 
-    /**
-     * Ends the backlog if {@code timeTag} dates an event well after the first reply, and not in the future of {@code clock}.
-     * A wrong tag can make a repeated movement count as a new one. It never affects a reading.
-     */
-    void applyTimeTag(int commonAddress, long timeTag, RequestSender clock, long nowNs) {
-        Long lastEarlyEventNs = earlyEventTimesNs.get(commonAddress);
-        if (lastEarlyEventNs != null) {
-            Duration maxAge = Duration.ofNanos(nowNs - lastEarlyEventNs).minus(MAX_CLOCK_OFFSET);
-            TimeTag.computeInterval(timeTag, clock.createTimeTag(getSettings().getZone()))
-                    .filter(age -> age.compareTo(MAX_CLOCK_OFFSET.negated()) >= 0 && age.compareTo(maxAge) <= 0)
-                    .ifPresent(age -> earlyEventTimesNs.remove(commonAddress));
-        }
+    boolean hasBacklog(int commonAddress) {
+        return earlyEventTimesNs.containsKey(commonAddress);
+    }
+
+    /** Records that the next event of a switch occurred after {@code earliestNs}, which ends an older backlog. */
+    void recordEventTime(int commonAddress, long earliestNs) {
+        earlyEventTimesNs.computeIfPresent(
+                commonAddress, (address, earlyNs) -> earliestNs - earlyNs >= 0 ? null : earlyNs);
     }
 
     /** Reports that a switch is leaving the unconfirmed {@code rawValue}, unless only one contact of a pair has shown it. */
