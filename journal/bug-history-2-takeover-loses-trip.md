@@ -21,9 +21,28 @@ movements include those that no gateway received, and those that a killed gatewa
 | IEC 104 | 4,800 | 964 | 534 | 2 | 16 |
 | Station link | 2,400 | 234 | 130 | 0 | 0 |
 
-**Cost.** Unlogged changes are in the leader's memory, so a leader change during a takeover can lose a trip (releases then end) or record it
+**Cost.** Unlogged changes are in the leader's memory, so a leader change during a takeover can record a trip
 twice. So can an event backlog of over 2 s at one gateway alone record it twice. Level 4 adds `Telemetry.stationsWithGap`. The leader's time
 for the standby's reports was not measured.
 
 **Tests.** `StreamMergerTest`, and `MovementSimulationTest`, in which 4 of 6 faults failed before. Both scripts and their controls hold:
 both movements, the alarm, and 409.
+
+## A leader change before the takeover
+
+A trip that only the standby had reported was acknowledged, and then lost with the leader. `BatchCommitted.unloggedDevices` (level 4) now names the switches with
+such a movement, and the gateway sends their reports again to a new leader (`UnloggedReports`). `MovementSimulationTest.recordsATripThatOnlyAKilledLeaderHadReceived`
+failed on all 4 seeds before. A 3.1.0 gateway keeps nothing.
+
+Another one-off simulation ran 100 seeds of overlapping faults, without those that keep an event from both gateways or kill a gateway. Each station had 800 movements.
+
+| Version | Missing, IEC 104 | Duplicated, both gateways poll | Duplicated, single active connection |
+| --- | --- | --- | --- |
+| Nothing is kept | 0 | 22 | 0 |
+| Every unlogged movement is kept | 0 | 72 | 0 |
+| Not those that a new leader may already have logged (chosen) | 0 | 24 | 0 |
+
+The station link missed 2 in each, which we did not trace.
+
+**Still open.** The duplicates, which arise when leaders change repeatedly while the gateways' reports lag differently. Only a log of how far each gateway's movements are recorded would end them, and
+that was not attempted. A trip is still lost, and releases end, if a second leader fails before the takeover.

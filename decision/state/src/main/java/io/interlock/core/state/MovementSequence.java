@@ -104,6 +104,11 @@ final class MovementSequence {
         doubtfulCount = 0;
     }
 
+    /** Returns true if the log lacks a movement that cannot be the repetition of a logged one. */
+    boolean hasCertainUnloggedMovement() {
+        return Math.max(loggedCount, doubtfulCount) < count;
+    }
+
     boolean hasUnloggedMovement() {
         return loggedCount < count;
     }

@@ -124,7 +124,7 @@ final class StreamMerger {
 
     List<String> listUnloggedDevices() {
         return unloggedMovementsBySwitch.entrySet().stream()
-                .filter(entry -> entry.getValue().hasUnloggedMovement())
+                .filter(entry -> entry.getValue().hasCertainUnloggedMovement())
                 .map(Map.Entry::getKey)
                 .toList();
     }

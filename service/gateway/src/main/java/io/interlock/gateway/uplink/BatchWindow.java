@@ -4,6 +4,7 @@ import io.interlock.core.api.telemetry.StationReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The batches that were sent and are not yet committed. While the window is full, changes wait in their streams, so a
@@ -16,6 +17,7 @@ final class BatchWindow {
     private static final int MAX_ITEMS = 32_768;
 
     private final Deque<SentBatch> batches = new ArrayDeque<>();
+    private final UnloggedReports unloggedReports = new UnloggedReports();
     private long lastBatchId;
     private int itemCount;
 
@@ -54,9 +56,12 @@ final class BatchWindow {
         return lastBatchId;
     }
 
-    void removeCommitted(long batchId) {
+    /** The reports that change one of {@code unloggedDevices} leave the window, but are kept for {@link #drainForResend}. */
+    void removeCommitted(long batchId, List<String> unloggedDevices) {
         while (!batches.isEmpty() && batches.getFirst().batchId() <= batchId) {
-            itemCount -= batches.removeFirst().itemCount();
+            SentBatch batch = batches.removeFirst();
+            itemCount -= batch.itemCount();
+            unloggedReports.updateReports(batch.reports(), unloggedDevices);
         }
     }
 
@@ -65,8 +70,10 @@ final class BatchWindow {
      * Watermarks are removed, because they hold only in the term for which they were computed.
      */
     List<List<StationReport>> drainForResend() {
-        List<List<StationReport>> uncommitted = batches.stream()
-                .map(batch -> batch.reports().stream()
+        List<List<StationReport>> uncommitted = Stream.concat(
+                        Stream.of(unloggedReports.drainReports()),
+                        batches.stream().map(SentBatch::reports))
+                .map(reports -> reports.stream()
                         .map(report -> report.withWatermark(null))
                         .toList())
                 .toList();

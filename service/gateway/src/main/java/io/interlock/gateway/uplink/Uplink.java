@@ -183,7 +183,7 @@ public final class Uplink implements LeaderChannel {
             case Catalog catalog -> onCatalog(sender, catalog);
             case ReplicaToGateway.CatalogChanges changes -> onCatalogChanges(sender, changes);
             case BatchCommitted committed -> {
-                window.removeCommitted(committed.batchId());
+                window.removeCommitted(committed.batchId(), committed.unloggedDevices());
                 setupReporter.handleCommit(committed.batchId());
                 barriers.handleCommit(committed.batchId());
                 lastProgressNs = loop.getMonotonicTimeNs();

@@ -73,8 +73,17 @@ public sealed interface ReplicaToGateway {
     /**
      * Acknowledges all batches up to {@code batchId} on this connection. For a batch that needed no log entry of its
      * own, such as a duplicate, the leader waits until the entries that it had appended before are committed.
+     *
+     * @param unloggedDevices the switches with a movement that the leader has read, but not logged. The gateway sends their
+     *     reports again to a new leader
      */
-    record BatchCommitted(long batchId) implements ReplicaToGateway {}
+    record BatchCommitted(
+            long batchId,
+            @SinceLevel(value = 4, omittable = true) List<String> unloggedDevices) implements ReplicaToGateway {
+        public BatchCommitted(long batchId) {
+            this(batchId, List.of());
+        }
+    }
 
     /** Requests a report with a snapshot of each station. The gateway answers from memory, if its link is up. */
     record SnapshotRequest(List<String> stations) implements ReplicaToGateway {}

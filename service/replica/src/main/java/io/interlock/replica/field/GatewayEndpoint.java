@@ -283,8 +283,9 @@ public final class GatewayEndpoint {
         TelemetryBatch telemetry = leader.streams().selectReports(session.getGatewayId(), batch);
         long batchId = batch.batchId();
         session.addUncommittedBatch(frameBytes);
-        TelemetryResult result =
-                leader.sequencer().submitTelemetry(telemetry, () -> session.acknowledgeBatch(batchId, frameBytes));
+        TelemetryResult result = leader.sequencer().submitTelemetry(telemetry, () -> {});
+        leader.sequencer()
+                .runAfterCommit(() -> session.acknowledgeBatch(batchId, frameBytes, result.unloggedDevices()));
         if (!result.snapshotRequests().isEmpty()) {
             session.sendMessage(new ReplicaToGateway.SnapshotRequest(result.snapshotRequests()));
         }

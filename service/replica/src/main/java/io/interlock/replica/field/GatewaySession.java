@@ -191,8 +191,8 @@ final class GatewaySession {
         uncommittedBytes += frameBytes;
     }
 
-    void acknowledgeBatch(long batchId, int frameBytes) {
-        sendMessage(new ReplicaToGateway.BatchCommitted(batchId));
+    void acknowledgeBatch(long batchId, int frameBytes, List<String> unloggedDevices) {
+        sendMessage(new ReplicaToGateway.BatchCommitted(batchId, unloggedDevices));
         uncommittedBatchCount--;
         uncommittedBytes -= frameBytes;
         scheduleMessages();

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the recorded movements with trips and recloses around one fault. Both gateways poll A, B has a single active
@@ -43,14 +44,43 @@ class MovementSimulationTest {
         assertThat(LongStream.rangeClosed(1, SEED_COUNT).boxed()).allSatisfy(seed -> runSeed(seed, fault));
     }
 
-    private void runSeed(long seed, Fault fault) {
-        SimulatedCluster cluster = new SimulatedCluster(
+    /** The leader waits for the followed gateway, which has lost the station, and is killed before the takeover. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void recordsATripThatOnlyAKilledLeaderHadReceived(long seed) {
+        SimulatedCluster cluster = createCluster(seed);
+        cluster.runForMs(3_000);
+        tripFeeders(cluster);
+        cluster.runForMs(8_000);
+        cluster.world.partition(
+                cluster.log.getState().getStationLinks().getFirst().activeGateway(), "A");
+        tripFeeders(cluster);
+        cluster.runForMs(700);
+        assertThat(listActions(cluster, "A")).hasSize(2);
+        cluster.group.findLeader().orElseThrow().getProcess().kill();
+        cluster.runForMs(10_000);
+        assertThat(listActions(cluster, "A")).containsExactly(Action.OPEN, Action.CLOSE, Action.OPEN, Action.CLOSE);
+    }
+
+    private static List<Action> listActions(SimulatedCluster cluster, String station) {
+        return cluster.log.listChanges(Movement.class).stream()
+                .filter(movement -> movement.station().equals(station))
+                .map(Movement::action)
+                .toList();
+    }
+
+    private SimulatedCluster createCluster(long seed) {
+        return new SimulatedCluster(
                 seed,
                 3,
                 RuleModes.DEFAULTS,
                 Iec104Field.create(
                         Map.of("A", Set.of(), "B", Set.of(OutstationBehavior.STATION_WIDE_CACHE)),
                         directory.resolve("points.csv")));
+    }
+
+    private void runSeed(long seed, Fault fault) {
+        SimulatedCluster cluster = createCluster(seed);
         cluster.runForMs(3_000);
         tripFeeders(cluster);
         cluster.runForMs(8_000);
@@ -62,9 +92,7 @@ class MovementSimulationTest {
         cluster.runForMs(20_000);
 
         for (String station : SimulatedCluster.STATIONS) {
-            assertThat(cluster.log.listChanges(Movement.class).stream()
-                            .filter(movement -> movement.station().equals(station))
-                            .map(Movement::action))
+            assertThat(listActions(cluster, station))
                     .as("the movements at %s", station)
                     .containsExactly(Action.OPEN, Action.CLOSE, Action.OPEN, Action.CLOSE);
         }
