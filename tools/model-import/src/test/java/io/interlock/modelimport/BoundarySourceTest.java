@@ -10,7 +10,6 @@ import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.overlay.Question;
 import io.interlock.modelimport.overlay.Setting;
 import org.junit.jupiter.api.Test;
@@ -130,16 +129,42 @@ class BoundarySourceTest extends ImportTestBase {
     }
 
     @Test
-    void lacksSourceWhereLinesOfTwoStationsMeet() {
-        var sourceNodes = getSourceNodes(importXml(
-                document.addEquipment("ACLineSegment", "L2", "x", "b1").buildXml()));
+    void addsSourceWhereLinesOfTwoStationsMeet() {
+        document.addEquipment("ACLineSegment", "L2", "x", "b1");
+        assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
+        assertUnconfirmedSource(importXml(document.joinSegments("x", "L1").buildXml()), "x#boundary", "x");
+    }
 
-        KnownBugs.expectFailure("models-11", () -> assertThat(sourceNodes).contains("x"));
+    @Test
+    void addsNoSourceBetweenSegmentsOfOneLine() {
+        document.addEquipment("ACLineSegment", "L2", "x", "b1").joinSegments("x", "L1", "L2");
+        assertThat(getSourceNodes(importXml(document.buildXml()))).containsExactly("a1");
+    }
+
+    @Test
+    void addsSourceWhereLineEndsInLoad() {
+        document.addEquipment("EnergyConsumer", "neighbor", "x");
+        assertUnconfirmedSource(importXml(document.buildXml()), "x#boundary", "x");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void addsSourceAtEndOfTappedLineWithSwitchedShunt(int switchCount) {
+        document.addEquipment("ACLineSegment", "L2", "x", "b1")
+                .joinSegments("x", "L1", "L2")
+                .addLineNode("y0")
+                .addEquipment("ACLineSegment", "L3", "x", "y0");
+        for (int index = 1; index <= switchCount; index++) {
+            document.addLineNode("y" + index).addSwitch("Breaker", "QR" + index, true, "y" + (index - 1), "y" + index);
+        }
+        document.addEquipment("LinearShuntCompensator", "reactor", "y" + switchCount);
+        assertUnconfirmedSource(importXml(document.buildXml()), "y0#boundary", "y0");
     }
 
     @Test
     void addsSourceWhereTwoCircuitsFromTapEnd() {
         document.addEquipment("ACLineSegment", "L2", "x", "b1")
+                .joinSegments("x", "L1", "L2")
                 .addLineNode("y")
                 .addEquipment("ACLineSegment", "L3", "x", "y")
                 .addEquipment("ACLineSegment", "L4", "y", "x");
@@ -162,7 +187,7 @@ class BoundarySourceTest extends ImportTestBase {
 
     @Test
     void addsNoSourceAtShuntBetweenTwoStations() {
-        document.addEquipment("ACLineSegment", "L2", "x", "b1").addEquipment("LinearShuntCompensator", "reactor", "x");
+        document.addEquipment("ACLineSegment", "L2", "x", "b1").joinSegments("x", "L1", "L2").addEquipment("LinearShuntCompensator", "reactor", "x");
         assertThat(getSourceNodes(importXml(document.buildXml()))).containsExactly("a1");
     }
 

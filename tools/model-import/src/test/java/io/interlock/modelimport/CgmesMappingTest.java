@@ -197,6 +197,7 @@ class CgmesMappingTest extends ImportTestBase {
                 .addEquipment("ACLineSegment", "L1", "a2", "tap")
                 .addEquipment("ACLineSegment", "L2", "tap", "b1")
                 .addEquipment("ACLineSegment", "L3", "tap", "b2")
+                .joinSegments("tap", "L1", "L2")
                 .addEquipment("Clamp", "clamp", "a3")
                 .updateObject("Clamp", "clamp", formatReference("Clamp.ACLineSegment", "L2"));
         var result = importDocuments();

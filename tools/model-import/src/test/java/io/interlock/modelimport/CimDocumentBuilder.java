@@ -82,6 +82,14 @@ final class CimDocumentBuilder {
                         formatReference("ConnectivityNode.ConnectivityNodeContainer", id + ".line"));
     }
 
+    /** Puts the segments into the container of {@code node}, which {@link #addLineNode} has added. */
+    CimDocumentBuilder joinSegments(String node, String... segmentIds) {
+        for (String id : segmentIds) {
+            updateObject("ACLineSegment", id, formatReference("Equipment.EquipmentContainer", node + ".line"));
+        }
+        return this;
+    }
+
     CimDocumentBuilder addEquipment(String className, String id, String... nodes) {
         addObject(className, id);
         for (int index = 0; index < nodes.length; index++) {

@@ -1,5 +1,6 @@
 package io.interlock.modelimport;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -154,6 +155,15 @@ class OverlayTest extends ImportTestBase {
     void rejectsAClassRowWithAnInvalidTerminal() {
         assertThatThrownBy(() -> importWithOverlay(xml, "add_sensor,,line,yes,#N/A"))
                 .hasMessageContaining("terminal is '#N/A'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.0", "2.00", "2E+00", "2.00E+00", "\"2,00E+00\""})
+    void readsATerminalNumberInTheFormatsOfSpreadsheets(String cell) {
+        var result = importWithOverlay(xml, "add_sensor,TIE,,yes," + cell);
+        assertThat(result.model().getDefinition().voltageSensors())
+                .extracting(VoltageSensor::id)
+                .containsExactly("TIE#voltage2");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.interlock.modelimport.assembly;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,10 @@ public final class BoundarySources {
 
     private final SourceNetwork network;
     private final EquipmentGraph graph;
+    private final Set<Equipment> shuntSwitches = new HashSet<>();
+
+    /** The nodes that have a shunt, directly or behind {@link #shuntSwitches}. */
+    private final Set<String> shuntNodes = new HashSet<>();
 
     private BoundarySources(SourceNetwork network) {
         this.network = network;
@@ -51,22 +56,54 @@ public final class BoundarySources {
 
     /** {@code nodes} is a connected component of the nodes outside every station. */
     private void addComponentSources(List<String> nodes) {
+        nodes.forEach(this::collectShuntSwitches);
         List<String> endNodes = nodes.stream().filter(this::isLineEnd).toList();
         if (endNodes.isEmpty() && isUnterminated(nodes)) {
             endNodes = nodes.stream()
                     .filter(node -> getActiveEquipment(node).size() > 1)
                     .toList();
         }
-        for (String node : endNodes) {
-            List<Equipment> conductors = getActiveEquipment(node);
-            markAcSource(
-                    network,
-                    addSource(network, node, conductors.getFirst().name()),
-                    conductors.size() > 1 || graph.hasRole(node, EquipmentRole.SHUNT));
+        endNodes.forEach(node -> addAcSource(node, getActiveEquipment(node).size() > 1 || shuntNodes.contains(node)));
+
+        List<String> sourceNodes = new ArrayList<>(endNodes);
+        nodes.stream().filter(node -> graph.hasRole(node, EquipmentRole.SOURCE)).forEach(sourceNodes::add);
+        Set<String> suppliedNodes = findInseparableNodes(sourceNodes);
+        for (String node : nodes) {
+            if (!suppliedNodes.contains(node) && mayHaveNeighbor(node)) {
+                addAcSource(node, true);
+                suppliedNodes.addAll(findInseparableNodes(List.of(node)));
+            }
         }
     }
 
-    /** Returns whether one conductor, or several in parallel, end at {@code node}. The switch of a shunt is none. */
+    private void addAcSource(String node, boolean isUnconfirmed) {
+        markAcSource(network, addSource(network, node, getActiveEquipment(node).getFirst().name()), isUnconfirmed);
+    }
+
+    /** Returns the external nodes that no switch separates from {@code startNodes}. */
+    private Set<String> findInseparableNodes(List<String> startNodes) {
+        return graph.findReachableNodes(startNodes, item -> !item.role().isSwitch(), this::isExternal);
+    }
+
+    /** If {@code start} has a shunt, follows the switches that lead to nothing else, and excludes them as conductors. */
+    private void collectShuntSwitches(String start) {
+        if (!graph.hasRole(start, EquipmentRole.SHUNT)) {
+            return;
+        }
+        String node = start;
+        shuntNodes.add(node);
+        while (isExternal(node)
+                && isLineEnd(node)
+                && getActiveEquipment(node).stream().allMatch(Equipment::isSeriesSwitch)) {
+            List<Equipment> switches = getActiveEquipment(node);
+            shuntSwitches.addAll(switches);
+            List<String> terminals = switches.getFirst().nodes();
+            node = terminals.get(1 - terminals.indexOf(node));
+            shuntNodes.add(node);
+        }
+    }
+
+    /** Returns whether one conductor, or several in parallel, end at {@code node}. */
     private boolean isLineEnd(String node) {
         List<Equipment> conductors = getActiveEquipment(node);
         return conductors.stream()
@@ -74,9 +111,17 @@ public final class BoundarySources {
                                 .distinct()
                                 .count()
                         == 1
-                && conductors.getFirst().nodes().size() > 1
-                && !(graph.hasRole(node, EquipmentRole.SHUNT)
-                        && conductors.stream().allMatch(Equipment::isSeriesSwitch));
+                && conductors.getFirst().nodes().size() > 1;
+    }
+
+    /** Returns whether a line, transformer or load ends at {@code node}, which the export does not show as part of a line. */
+    private boolean mayHaveNeighbor(String node) {
+        List<Equipment> attached = getActiveEquipment(node);
+        List<Equipment> conductors =
+                attached.stream().filter(item -> item.nodes().size() > 1).toList();
+        boolean isJoint = conductors.size() > 1
+                && (network.isLineJoint(node, conductors) || graph.hasRole(node, EquipmentRole.PART_OF_LINE));
+        return !isJoint && !conductors.isEmpty() && !attached.stream().allMatch(Equipment::isSeriesSwitch);
     }
 
     /** Returns whether {@code nodes} lead to no source, no load and no second station. */
@@ -96,7 +141,7 @@ public final class BoundarySources {
 
     private List<Equipment> getActiveEquipment(String node) {
         return graph.getConductors(node).stream()
-                .filter(item -> !PASSIVE_ROLES.contains(item.role()))
+                .filter(item -> !PASSIVE_ROLES.contains(item.role()) && !shuntSwitches.contains(item))
                 .toList();
     }
 

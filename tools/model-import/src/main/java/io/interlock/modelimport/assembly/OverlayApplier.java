@@ -136,8 +136,8 @@ final class OverlayApplier {
 
     private static int[] matchTerminals(List<String> stations, OverlayRow row) {
         return IntStream.range(0, stations.size())
-                .filter(index -> List.of("", String.valueOf(index + 1), (index + 1) + ".0", stations.get(index))
-                        .contains(row.terminal()))
+                .filter(index -> List.of("", stations.get(index)).contains(row.terminal())
+                        || row.getTerminalNumber() == index + 1)
                 .toArray();
     }
 
@@ -156,7 +156,7 @@ final class OverlayApplier {
                     "new_id needs one terminal of one element; those of '" + item.id() + "' are at " + stations);
         } else if (indexes.length == 0
                 && checkedRows.add(row)
-                && !row.terminal().matches("[1-9](\\.0)?")
+                && row.getTerminalNumber() == 0
                 && network.getStations().stream().map(Station::id).noneMatch(row.terminal()::equals)) {
             network.addError(
                     row.getLabel(),

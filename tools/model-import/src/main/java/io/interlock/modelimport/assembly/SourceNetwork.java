@@ -1,5 +1,6 @@
 package io.interlock.modelimport.assembly;
 
+import java.util.Objects;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.modelimport.overlay.Overlay;
@@ -39,6 +40,8 @@ public final class SourceNetwork {
     private final List<String> errors = new ArrayList<>();
     private final Map<String, String> namesByNode = new HashMap<>();
     private final Map<String, List<String>> classesById = new HashMap<>();
+    private final Set<String> jointNodes = new HashSet<>();
+    private final Map<String, String> linesByEquipment = new HashMap<>();
     private final Overlay overlay;
     private int errorCount;
 
@@ -58,6 +61,25 @@ public final class SourceNetwork {
 
     public void setLocation(String node, Location location) {
         locationsByNode.put(node, location);
+    }
+
+    /** Records that the export shows {@code node} as a joint or tap of lines, so that no unknown network feeds it. */
+    public void markLineJoint(String node) {
+        jointNodes.add(node);
+    }
+
+    /** Records that the equipment {@code id} is a segment or switch of the line {@code lineId}. */
+    public void setLine(String id, String lineId) {
+        linesByEquipment.put(id, lineId);
+    }
+
+    /** Returns whether {@code node} is marked as a joint, or two of its {@code conductors} belong to one line. */
+    boolean isLineJoint(String node, List<Equipment> conductors) {
+        List<String> lineIds = conductors.stream()
+                .map(item -> linesByEquipment.get(item.id()))
+                .filter(Objects::nonNull)
+                .toList();
+        return jointNodes.contains(node) || Set.copyOf(lineIds).size() < lineIds.size();
     }
 
     public void setNodeName(String node, String name) {

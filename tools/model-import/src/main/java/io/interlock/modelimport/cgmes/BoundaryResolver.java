@@ -42,6 +42,7 @@ final class BoundaryResolver {
                 replacedIds.addAll(equivalentIds);
                 separateDcEnds(network, node.getId(), conductors);
             } else if (authorityCount > 1) {
+                network.markLineJoint(node.getId());
                 replacedIds.addAll(equivalentIds);
                 equivalentIds.forEach(id -> network.addWarning(ImportWarning.EQUIVALENT_REPLACED, id));
             } else {

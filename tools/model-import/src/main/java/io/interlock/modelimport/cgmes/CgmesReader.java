@@ -256,6 +256,10 @@ public final class CgmesReader {
                 && !object.hasValue(CimProperty.SWITCH_NORMAL_OPEN)) {
             target.addWarning(ImportWarning.POSITION_MISSING, object.getId());
         }
+        CimObject container = dataset.findTarget(object, CimProperty.EQUIPMENT_CONTAINER);
+        if (container != null && container.getClassName().equals("Line")) {
+            target.setLine(object.getId(), container.getId());
+        }
         String station = role.isSwitch() ? containers.findLocation(object).station() : null;
         target.addEquipment(new Equipment(
                 object.getId(), object.findValue(CimProperty.NAME), object.getClassName(), role, nodes, station, open));

@@ -109,6 +109,9 @@ public final class IidmReader {
                 new Location(level.getSubstation().map(Substation::getId).orElse(null), level.getNominalV());
         for (int node : level.getNodeBreakerView().getNodes()) {
             target.setLocation(getNodeId(level, node), location);
+            if (level.isFictitious()) {
+                target.markLineJoint(getNodeId(level, node));
+            }
         }
         for (var connection : level.getNodeBreakerView().getInternalConnections()) {
             String id = level.getId() + "#" + connection.getNode1() + "-" + connection.getNode2();

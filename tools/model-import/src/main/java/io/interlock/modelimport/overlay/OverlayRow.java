@@ -49,6 +49,11 @@ public record OverlayRow(
         return Boolean.parseBoolean(value);
     }
 
+    /** Returns {@code terminal} as a number from 1 to 9, also from a cell such as 1.00 or 1E+00, and otherwise 0. */
+    public int getTerminalNumber() {
+        return terminal.matches("[1-9]([.,]00?)?([Ee]\\+?0+)?") ? terminal.charAt(0) - '0' : 0;
+    }
+
     /** Returns the line number and subject, for messages. */
     public String getLabel() {
         return "overlay line %d (%s of %s)"
