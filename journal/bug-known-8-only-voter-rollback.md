@@ -19,6 +19,6 @@ itself is not stopped.
 **Cost.** A restart with one or two voters takes 1.2 s longer at the default timeout. A cluster's first start does not wait.
 
 **Test.** `RollbackTest.catchesUpAfterARollbackToTheOnlyVoter` and `stopsAnIsolatedOnlyVoterOnceItReachesTheActualCluster`; both
-fail without the fix. No test covers the file `DIVERGED`.
+fail without the fix. `DivergenceMarkerTest` covers the file `DIVERGED` with two real replicas.
 
 **Rerun.** There is no script; it was not run on real processes.

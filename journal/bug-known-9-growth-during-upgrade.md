@@ -11,8 +11,7 @@ witness is connected, and its heartbeat proves that it is not ahead of the candi
 
 **Still open.** If both voters run 2.0.0, no code of this release takes part in their election.
 
-**Cost.** Heartbeats do not distinguish 2.0.0 from 3.1.0. If the candidate and the joining replica both run an older release, a
-recovery can wait until one is upgraded.
+**Cost.** Heartbeats do not distinguish 2.0.0 from 3.1.0. An older witness is [asked instead](bug-lead-mixed-releases-elect-nobody.md).
 
 **Test.** `RollbackTest.deniesACandidateOfAnOlderReleaseTheVoteThatTheWitnessWouldDeny`, with a scripted candidate; it fails
 without the fix.

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas and links that deliver heartbeats, but little else. */
 class DegradedReplicaTest {
@@ -64,6 +66,33 @@ class DegradedReplicaTest {
     }
 
     @Test
+    void acceptsATransferToARecoveredDiskOnAnIdleCluster() {
+        cluster.loadBatchSize = 0;
+        cluster.runForMs(100);
+        cluster.getDisk("r3").setMaxLatencyNs(400 * SimulatedLogCluster.MILLISECOND_NS);
+        leader.appendEntry(40);
+        cluster.runForMs(500);
+        cluster.getDisk("r3").setMaxLatencyNs(SimulatedLogCluster.MILLISECOND_NS);
+        cluster.runForMs(4_000);
+
+        cluster.awaitSuccess(leader.log.transferLeadershipTo("r3"));
+        cluster.waitUntil(() -> cluster.replicas.get("r3").leaderTerm > 0);
+    }
+
+    @Test
+    void acceptsAFormerVoterOfAnOlderReleaseAtTheRegisteredAddress() {
+        cluster.crashReplica("r3");
+        Map<String, byte[]> firstDisk = cluster.getDisk("r3").copyFiles();
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        cluster.waitUntil(cluster.startReplica("r3")::isClean);
+        cluster.crashReplica("r3");
+        cluster.getDisk("r3").replaceFiles(firstDisk);
+        cluster.legacyAddresses = List.of("r3:7000");
+
+        cluster.waitUntil(cluster.startReplica("r3")::isClean);
+    }
+
+    @Test
     void commitsALargeEntryOnLinksOf20MegabitsWithoutAnElection() {
         long term = leader.leaderTerm;
         cluster.world.setBandwidth(20_000_000);
@@ -95,8 +124,10 @@ class DegradedReplicaTest {
     }
 
     /** The addresses in the configurations of r1 and r2 still name the old host. */
-    @Test
-    void prefersTheSuccessorOfAReplacedHostAfterEachRestart() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "r3:7000", "r3:7001", "r3:7000 r3:7001"})
+    void prefersTheSuccessorOfAReplacedHostAfterEachRestart(String legacyAddresses) {
+        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
         cluster.crashReplica("r3");
         SimulatedStorage oldDisk = new SimulatedStorage(1);
         oldDisk.replaceFiles(cluster.getDisk("r3").copyFiles());

@@ -16,6 +16,7 @@ import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
+import java.util.List;
 import java.util.Map;
 
 /** Requests votes from one voter, with the heartbeat of releases up to 3.1.0. */
@@ -52,9 +53,12 @@ final class LegacyCandidate implements PeerListener {
     boolean requestVote(LogPosition lastPosition) {
         cluster.runForMs(1_000);
         isGranted = false;
-        network.findReplica(voterId)
-                .sendMessage(new RequestVote(VoteKind.VOTE, ++term, lastPosition.index(), lastPosition.term()));
-        cluster.runForMs(100);
+        term++;
+        for (VoteKind kind : List.of(VoteKind.PRE_VOTE, VoteKind.VOTE)) {
+            network.findReplica(voterId)
+                    .sendMessage(new RequestVote(kind, term, lastPosition.index(), lastPosition.term()));
+            cluster.runForMs(100);
+        }
         return isGranted;
     }
 
@@ -65,7 +69,7 @@ final class LegacyCandidate implements PeerListener {
 
     @Override
     public void onMessage(Peer peer, ConsensusMessage message) {
-        isGranted |= message instanceof Vote vote && vote.isGranted();
+        isGranted |= message instanceof Vote vote && vote.isGranted() && !vote.isPreVote();
     }
 
     @Override

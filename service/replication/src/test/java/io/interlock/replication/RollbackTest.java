@@ -88,8 +88,9 @@ class RollbackTest {
     }
 
     /** r2 stands for release 2.0.0, which needs no vote but that of r1 while its configuration has two voters. */
-    @Test
-    void deniesACandidateOfAnOlderReleaseTheVoteThatTheWitnessWouldDeny() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "r3:7000"})
+    void deniesACandidateOfAnOlderReleaseTheVoteThatTheWitnessWouldDeny(String legacyAddress) {
         cluster = new SimulatedLogCluster(1, 2).startAll();
         cluster.installDurationNs = 500 * SimulatedLogCluster.MILLISECOND_NS;
         cluster.runForMs(2_000);
@@ -106,10 +107,33 @@ class RollbackTest {
         LogPosition outdated = new LogPosition((int) oldStatus.term(), oldStatus.lastIndex() + 5);
 
         assertThat(candidate.requestVote(outdated)).as("without the witness").isFalse();
+        cluster.legacyAddresses = List.of(legacyAddress);
         cluster.startReplica("r3");
         assertThat(candidate.requestVote(outdated)).as("behind the witness").isFalse();
         assertThat(candidate.requestVote(new LogPosition(outdated.term(), 1_000_000)))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"r2:7000", "r2:7000 r3:7000"})
+    void electsACandidateOfAnOlderReleaseThatHasTheLongestLog(String legacyAddresses) {
+        cluster = new SimulatedLogCluster(1, 2).startAll();
+        cluster.runForMs(500);
+        cluster.awaitSuccess(cluster.getLeader().log.transferLeadershipTo("r2"));
+        cluster.installDurationNs = 500 * SimulatedLogCluster.MILLISECOND_NS;
+        cluster.runForMs(2_000);
+        cluster.startReplica("r3");
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", SimulatedLogCluster.formatAddress("r3")));
+        cluster.runForMs(300);
+        cluster.world.partition("r1", "r2");
+        cluster.runForMs(50);
+        cluster.crashAll();
+        cluster.world.heal();
+        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+
+        List.of("r1", "r2", "r3").forEach(cluster::startReplica);
+
+        cluster.awaitConvergence();
     }
 
     /** Returns the disk image of r1 from when it was the only voter. */

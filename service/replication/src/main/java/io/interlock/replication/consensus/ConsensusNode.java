@@ -305,6 +305,7 @@ final class ConsensusNode implements PeerListener {
             quorums.confirmSelf();
         }
         network.setAddresses(raft.getLog().getCluster().addresses());
+        network.setMembership(raft.getMembership());
         network.onTick();
         durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);
         backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);

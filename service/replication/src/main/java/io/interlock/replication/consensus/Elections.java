@@ -32,6 +32,7 @@ final class Elections {
     private final Quorums quorums;
     private final RandomGenerator random;
     private final BooleanSupplier isLeaderTimeoutExtended;
+    private final WitnessProbes witnessProbes = new WitnessProbes();
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
@@ -130,7 +131,8 @@ final class Elections {
     }
 
     void onVoteRequest(Peer candidate, RequestVote request) {
-        if (!quorums.isVoteAllowed(candidate, request.getLastPosition())) {
+        if (!quorums.isVoteAllowed(
+                candidate, request.getLastPosition(), witness -> witnessProbes.requestGrant(witness, request))) {
             return;
         }
         Candidate requester = new Candidate(candidate.getMemberId(), request);
@@ -161,6 +163,7 @@ final class Elections {
     }
 
     void onVote(Peer voter, Vote vote) {
+        witnessProbes.onVote(voter, vote);
         RequestVote request = campaign;
         if (request != null
                 && vote.isGranted()

@@ -142,7 +142,6 @@ final class MembershipChanges {
         String replicaId = peer.getMemberId().replicaId();
         return peer.getState().hasBeenVoter()
                 && raft.getMembership().findVoter(replicaId).isPresent()
-                && !peer.getAddress().isEmpty()
                 && !peer.getAddress()
                         .equals(raft.getLog().getCluster().addresses().get(replicaId));
     }

@@ -118,21 +118,22 @@ final class Quorums {
     }
 
     /**
-     * A candidate of an older release may ask no witness, so its voter checks the witnesses' heartbeats instead. Returns
-     * false if these do not prove that {@code lastPosition} of {@code candidate} suffices for a recovery.
+     * A candidate of an older release may ask no witness, so its voter checks the witnesses instead. Returns false unless
+     * their heartbeats, or else {@code wouldGrantVote}, prove that {@code lastPosition} of {@code candidate} suffices for a
+     * recovery.
      */
-    boolean isVoteAllowed(Peer candidate, LogPosition lastPosition) {
+    boolean isVoteAllowed(Peer candidate, LogPosition lastPosition, Predicate<Peer> wouldGrantVote) {
         if (candidate.getState().log() != null
                 || (!isSelfSuspect && !candidate.getState().isSuspect())) {
             return true;
         }
         return !isNonVoterAheadOf(lastPosition)
                 && listWitnesses().stream()
-                        .filter(witness -> !witness.equals(candidate.getMemberId()))
+                        .filter(witness -> !witness.equals(candidate.getMemberId()) && !witness.equals(raft.getSelf()))
                         .map(network::findMember)
                         .allMatch(peer -> peer != null
                                 && peer.isResponsive()
-                                && peer.getState().log() != null);
+                                && (peer.getState().log() != null || wouldGrantVote.test(peer)));
     }
 
     /**

@@ -31,13 +31,13 @@ public final class Peer {
     private record Payload(PayloadKind kind, byte[] bytes) {}
 
     private final MemberId memberId;
-    private final String address;
     private final long bootNonce;
     private final boolean acceptsCopies;
     private final EventLoop loop;
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
+    private String address;
     private long bulkQueueBytes;
     private int bulkOffset;
     private boolean isChunkScheduled;
@@ -62,7 +62,7 @@ public final class Peer {
         return memberId;
     }
 
-    /** Returns the address in the peer's own configuration, or an empty string if it is unknown. */
+    /** Returns the address in the peer's own configuration, or else a registered one that reached it, or an empty string. */
     public String getAddress() {
         return address;
     }
@@ -132,6 +132,13 @@ public final class Peer {
                 && state.log() != null
                 && state.hasBeenVoter()
                 && hello.lastPosition().isAfter(state.log().lastPosition());
+    }
+
+    /** Records that dialing {@code registeredAddress} has reached this process. */
+    void confirmAddress(String registeredAddress) {
+        if (address.isEmpty()) {
+            address = registeredAddress;
+        }
     }
 
     boolean hasChannel(PeerFrame.Channel channel) {

@@ -95,6 +95,12 @@ final class PeerConnection implements ConnectionHandler {
         }
     }
 
+    /** Returns the session that the connection has joined, or null. */
+    @Nullable
+    Peer getPeer() {
+        return peer;
+    }
+
     boolean isClosed() {
         return closeReason != null;
     }

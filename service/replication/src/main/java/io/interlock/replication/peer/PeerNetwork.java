@@ -5,6 +5,8 @@ import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Membership;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
@@ -40,6 +42,7 @@ public final class PeerNetwork {
     private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
     private final Map<String, String> loggedFailures = new HashMap<>();
     private Map<String, String> addresses;
+    private Membership membership = new Membership(List.of(), List.of());
     private Cancellable acceptor = () -> {};
     private long tickCount;
 
@@ -74,6 +77,11 @@ public final class PeerNetwork {
     /** Sets the replicas to dial. Until some are registered, the seed addresses are used. */
     public void setAddresses(Map<String, String> registeredAddresses) {
         addresses = registeredAddresses.isEmpty() ? settings.seedAddresses() : registeredAddresses;
+    }
+
+    /** Sets the latest configuration in this replica's log. */
+    public void setMembership(Membership newMembership) {
+        membership = newMembership;
     }
 
     /** Returns the open session with {@code replicaId}, whichever disk it has. */
@@ -135,7 +143,7 @@ public final class PeerNetwork {
             return null;
         }
         if (previous != null && previous.getBootNonce() != hello.bootNonce()) {
-            if (previous.isResponsive() && !previous.isSupersededBy(hello)) {
+            if (previous.isResponsive() && !previous.isSupersededBy(hello) && !isReplacedInLog(previous, hello)) {
                 return null;
             }
             closePeer(previous, "the peer has restarted or was replaced");
@@ -148,6 +156,21 @@ public final class PeerNetwork {
             listener.onPeerOpen(peer);
         }
         return peer;
+    }
+
+    /**
+     * Releases up to 3.1.0 do not tell where their log ends, so this replica's configuration decides between two disks.
+     * That may be rolled back, in which case the actual voter has later entries than this replica.
+     */
+    private boolean isReplacedInLog(Peer previous, PeerFrame.Hello hello) {
+        PeerState state = previous.getState();
+        return (state.log() == null || hello.lastPosition().equals(LogPosition.ORIGIN))
+                && state.hasBeenVoter()
+                && !state.isAheadOf(lastPosition.get())
+                && !membership.contains(previous.getMemberId())
+                && membership
+                        .voters()
+                        .contains(new MemberId(previous.getMemberId().replicaId(), hello.diskId()));
     }
 
     void closePeer(Peer peer, String reason) {
@@ -175,7 +198,20 @@ public final class PeerNetwork {
                             replicaId, settings.seedAddresses().getOrDefault(replicaId, address), channel));
                 }
             }
+            if (peer != null && peer.getAddress().isEmpty() && !membership.contains(peer.getMemberId())) {
+                verifyAddress(peer, new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
+            }
         });
+    }
+
+    /** A peer of a release up to 3.1.0 does not tell its address, so only a dialed connection shows it at {@code target}. */
+    private void verifyAddress(Peer peer, DialTarget target) {
+        PeerConnection connection = dialedConnections.get(target);
+        if (connection != null && peer.equals(connection.getPeer())) {
+            peer.confirmAddress(target.address());
+        } else {
+            dialTarget(target);
+        }
     }
 
     private void logNewFailure(DialTarget target, PeerConnection connection) {

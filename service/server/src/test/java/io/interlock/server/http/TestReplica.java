@@ -109,7 +109,7 @@ final class TestReplica implements AutoCloseable {
         process.close();
     }
 
-    private static EntryContent.Account createAccount(String name, Role role) {
+    static EntryContent.Account createAccount(String name, Role role) {
         return new EntryContent.Account(
                 new User(name, List.of(role), true, List.of(), false), List.of(Tokens.hashToken(name)));
     }
