@@ -187,7 +187,9 @@ class BoundarySourceTest extends ImportTestBase {
 
     @Test
     void addsNoSourceAtShuntBetweenTwoStations() {
-        document.addEquipment("ACLineSegment", "L2", "x", "b1").joinSegments("x", "L1", "L2").addEquipment("LinearShuntCompensator", "reactor", "x");
+        document.addEquipment("ACLineSegment", "L2", "x", "b1")
+                .joinSegments("x", "L1", "L2")
+                .addEquipment("LinearShuntCompensator", "reactor", "x");
         assertThat(getSourceNodes(importXml(document.buildXml()))).containsExactly("a1");
     }
 

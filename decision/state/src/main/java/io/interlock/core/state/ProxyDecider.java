@@ -12,6 +12,7 @@ import io.interlock.core.explain.ReasonClause;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.table.CommandProgress;
 import io.interlock.core.state.table.ProxyTable;
 import io.interlock.core.state.table.StationStream;
 import java.util.List;
@@ -48,6 +49,10 @@ final class ProxyDecider {
                 ? decider.decideDispatch(user, dispatch)
                 : decider.decideCommand(user, (Request.Command) apiRequest);
         PermitRecord record = answer.permit();
+        if (record != null && request.synchronize() && state.getFormatLevel() >= CommandProgress.FORMAT_LEVEL) {
+            // Without synchroCheck it was checked as a plain close, but the RTU may still wait for synchronism.
+            record = record.withSynchronizer(state.getModel());
+        }
         return new EntryContent.Answer(
                 new Receipt(
                         new Submission(user.name(), request), answer.receipt().reply()),

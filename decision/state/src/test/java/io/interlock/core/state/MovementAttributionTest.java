@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Movement;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A command explains at most one movement, and only while it can act. */
 class MovementAttributionTest {
@@ -19,6 +23,18 @@ class MovementAttributionTest {
     @AfterEach
     void compareReplicas() {
         interlock.reloadFollower();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, COMPLETED", "false, IN_DOUBT"})
+    void completesACommandWhoseMovementOnlyAnEventShows(boolean explainsMovement, PermitState expectedState) {
+        interlock.reportAcknowledgement(opening, true, explainsMovement);
+        interlock.changePoint(BREAKER, PointValue.UNCONFIRMED);
+        interlock.passPosition(BREAKER, Position.OPEN);
+        interlock.changePoint(BREAKER, PointValue.CLOSED);
+        interlock.reportAcknowledgement(opening, false, explainsMovement);
+        interlock.advanceTime(20_000);
+        assertThat(interlock.getPermitState(opening)).isEqualTo(expectedState);
     }
 
     @Test

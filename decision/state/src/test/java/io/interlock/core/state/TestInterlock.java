@@ -34,6 +34,7 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import java.util.ArrayList;
@@ -293,6 +294,15 @@ public final class TestInterlock implements ArchiveLookup {
 
     public void changePoint(String point, PointValue... values) {
         sendReports("g1", createChangeReport(point, values));
+    }
+
+    /** Reports that the unconfirmed switch {@code point} has been in {@code position}, which no poll has shown. */
+    public void passPosition(String point, Position position) {
+        GridModel model = state.getModel();
+        String station = model.getSwitch(model.getPoints().requireIndex(point)).station();
+        PointChange change =
+                new PointChange(sequences.getOrDefault(station, 0L) + 1, point, PointValue.UNCONFIRMED, position);
+        sendReports("g1", createReport(station, null, List.of(change), List.of()));
     }
 
     public void reportStatus(String station, String permitId, CommandStatus status) {

@@ -77,7 +77,10 @@ public final class BoundarySources {
     }
 
     private void addAcSource(String node, boolean isUnconfirmed) {
-        markAcSource(network, addSource(network, node, getActiveEquipment(node).getFirst().name()), isUnconfirmed);
+        markAcSource(
+                network,
+                addSource(network, node, getActiveEquipment(node).getFirst().name()),
+                isUnconfirmed);
     }
 
     /** Returns the external nodes that no switch separates from {@code startNodes}. */

@@ -1,6 +1,5 @@
 package io.interlock.modelimport.assembly;
 
-import java.util.Objects;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.modelimport.overlay.Overlay;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;

@@ -16,6 +16,11 @@ public record FieldCommand(
         boolean synchronize,
         long stationEpoch,
         long deadlineStationClockMs) {
+    public FieldCommand withSynchronize() {
+        return new FieldCommand(
+                permitId, incarnation, station, device, action, true, stationEpoch, deadlineStationClockMs);
+    }
+
     public FieldCommand withDeadline(long newDeadlineMs) {
         return new FieldCommand(
                 permitId, incarnation, station, device, action, synchronize, stationEpoch, newDeadlineMs);

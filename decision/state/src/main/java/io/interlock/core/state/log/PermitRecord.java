@@ -3,6 +3,9 @@ package io.interlock.core.state.log;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.SectionSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,20 @@ public record PermitRecord(
 
     public PermitRecord withAffectedSections(SectionSet sections) {
         return new PermitRecord(permit, sections, overriddenReasons, delivery);
+    }
+
+    /** Returns this record with its command, if that is a close, at the synchronize address of its device in {@code model}. */
+    public PermitRecord withSynchronizer(GridModel model) {
+        if (delivery == null || permit.action() != Action.CLOSE) {
+            return this;
+        }
+        long operatingTimeMs = OperatingTimes.computeOperatingTimeMs(
+                model.getSwitchKind(model.getPoints().requireIndex(permit.device())), true);
+        return new PermitRecord(
+                permit,
+                affectedSections,
+                overriddenReasons,
+                new Delivery(delivery.command().withSynchronize(), delivery.deadlineBoundMs(), operatingTimeMs));
     }
 
     /** Returns this record with another deadline for its command, if it has one. */

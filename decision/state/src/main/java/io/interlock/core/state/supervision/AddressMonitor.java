@@ -12,6 +12,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.supervision.AddressEvidence.Suspicion;
 import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -60,6 +61,10 @@ final class AddressMonitor {
     void trackPermit(Permit permit) {
         if (permit.state() == PermitState.DISPATCHED
                 && supervision.getCommissioning(permit.station(), tables).isIec104()) {
+            TrackedPermit tracked = tables.permits().findPermit(permit.id());
+            boolean synchronize = tracked == null
+                    ? permit.synchronize()
+                    : tracked.getDelivery().command().synchronize();
             replaceCommand(
                     permit.station(),
                     permit.device(),
@@ -67,10 +72,10 @@ final class AddressMonitor {
                             permit.station(),
                             permit.device(),
                             permit.action(),
-                            permit.synchronize(),
+                            synchronize,
                             false,
                             false,
-                            computeDeadlineMs(permit.synchronize()),
+                            computeDeadlineMs(synchronize),
                             false,
                             computeExtensionMs(permit.device()),
                             false));

@@ -192,8 +192,14 @@ final class TelemetryApplier {
                 Reading passed = change.passedPosition() == Position.OPEN ? Reading.OPEN : Reading.CLOSED;
                 StationReport.Watermark watermark =
                         stations.getStream(model.getPointStation(point)).watermark();
+                int passedIndex = transaction.getReportedChanges().size();
                 transaction.addReportedChange(
                         new ReportedChange(point, stations.getReported(point), passed, watermark));
+                attributor.attributeChanges(report);
+                // A breaker that closes onto a fault can trip before any poll shows the target position.
+                if (transaction.getReportedChanges().get(passedIndex).permit() != null) {
+                    permits.applyReading(point, passed, transaction);
+                }
                 transaction.addReportedChange(
                         new ReportedChange(point, passed, stations.getReported(point), watermark));
             }
