@@ -335,6 +335,15 @@ class ClientCommandsTest {
     }
 
     @Test
+    void repeatsAnApprovalUnderItsKey() {
+        String change = queryJson(0, "/id", "user create lee --role viewer --justification j --user admin1");
+        String command = "changes approve " + change + " --user admin2 --request-id repeated-approval";
+
+        assertThat(queryJson(0, "/state", command)).isEqualTo("APPLIED");
+        assertThat(queryJson(0, "/state", command)).isEqualTo("APPLIED");
+    }
+
+    @Test
     void failsIfItCannotWriteItsOutput() {
         ProcessBuilder command = Cli.createProcessBuilder("rules", "--cluster", cluster.getDirectory())
                 .redirectOutput(new File("/dev/full"));

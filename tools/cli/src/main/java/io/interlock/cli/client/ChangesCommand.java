@@ -76,11 +76,15 @@ public final class ChangesCommand extends ClientCommand {
     @Command(name = "approve", description = "Approve and apply another administrator's proposal.")
     int approveChange(@Parameters(paramLabel = "CHANGE") String changeId) {
         return runWithSession(session -> {
-            String share = generateSecret();
+            // A random share would make each repetition under one key a different request.
+            boolean issuesToken = session.getAdministration().listProposedChanges().join().stream()
+                    .anyMatch(proposal ->
+                            proposal.id().equals(changeId) && proposal.action() instanceof AdminAction.IssueToken);
+            String share = issuesToken ? generateSecret() : null;
             AdminChange change = session.getAdministration()
-                    .approveChange(changeId, Tokens.hashToken(share))
+                    .approveChange(changeId, share == null ? null : Tokens.hashToken(share))
                     .join();
-            return change.action() instanceof AdminAction.IssueToken
+            return share != null
                     ? printResult(new SecretReply(change, share), SecretReply::formatLines, true)
                     : printResult(change, TextFormats::formatChange, true);
         });
