@@ -8,6 +8,7 @@ import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
@@ -145,6 +146,28 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         assertThat(leader.getReports("A").stream().flatMap(report -> report.changes().stream()))
                 .anyMatch(change ->
                         change.value() == PointValue.CLOSED && change.sequence() > acknowledgement.sequence());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void explainsNoAutoRecloseAtAStationThatConfirmsNoExecute(boolean showsTravel) {
+        station.commandHandler = command -> {
+            if (command.objects().getFirst().isSelect()) {
+                station.confirmRequest(command);
+            }
+        };
+        deliverCommand("A.Q0", Action.CLOSE);
+        if (showsTravel) {
+            station.sendEvent(AsduType.M_DP_TB_1, 1, 0);
+        }
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
+        runForMs(1_000);
+        moveBreaker(DOUBLE_ON);
+
+        assertThat(leader.getReports("A").stream().flatMap(report -> report.changes().stream()))
+                .anyMatch(change -> change.passedPosition() == Position.CLOSED);
+        assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
     }
 
     @ParameterizedTest

@@ -18,6 +18,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with good and bad disks. {@link CommitHistory} fails any test in which a committed entry is lost. */
 class RecoveryTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsEveryCommitAfterLosingTwoOfFiveDisks(boolean restartsAll) {
+        SimulatedLogCluster fiveReplicas = new SimulatedLogCluster(1, 5).startAll();
+        List.of("r4", "r5").forEach(fiveReplicas::isolateReplica);
+        fiveReplicas.runForMs(1_000);
+        List<String> stoppedIds = restartsAll ? List.of("r1", "r2", "r3", "r4", "r5") : List.of("r1", "r2");
+        stoppedIds.forEach(fiveReplicas::crashReplica);
+        List.of("r1", "r2").forEach(id -> fiveReplicas.getDisk(id).replaceFiles(Map.of()));
+        fiveReplicas.world.heal();
+
+        stoppedIds.forEach(fiveReplicas::startReplica);
+
+        // The history compares each entry that a replica applies with the earlier commits.
+        fiveReplicas.awaitConvergence();
+        fiveReplicas.waitUntil(() -> fiveReplicas.listLiveReplicas().stream().allMatch(SimulatedLogMember::isClean));
+    }
+
     enum BadDisk {
         EMPTY,
         ROLLED_BACK,

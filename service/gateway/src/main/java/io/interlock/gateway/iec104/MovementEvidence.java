@@ -89,8 +89,12 @@ final class MovementEvidence {
     /** Call it when the handshake has failed. A station that terminates it with success has operated on the select. */
     void evaluateAbortedHandshake() {
         eventDeadlineMs = Long.MIN_VALUE;
-        boolean hasPassedTarget = hasReportedTarget.getAsBoolean() && !station.hasLatestValue(device, targetPosition);
-        explainsMovement = maySelectOperate && isTerminated && !hasPublishedTarget && !hasPassedTarget;
+        explainsMovement = maySelectOperate && isTerminated && !hasStreamShownTarget();
+    }
+
+    /** Call it after each frame until the acknowledgement, which must not explain a second movement to the target. */
+    void evaluateUnacknowledgedExecute() {
+        explainsMovement &= !hasStreamShownTarget();
     }
 
     /** Records a value that the stream is about to report. */
@@ -117,6 +121,12 @@ final class MovementEvidence {
         boolean awaitsEvent =
                 !explainsMovement && station.isFresh(nowMs) && station.hasCurrentEvent(device, originalPosition);
         eventDeadlineMs = awaitsEvent ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
+    }
+
+    /** Returns whether the stream has reported the target position, as a value or as one that the switch has passed. */
+    private boolean hasStreamShownTarget() {
+        return hasPublishedTarget
+                || (hasReportedTarget.getAsBoolean() && !station.hasLatestValue(device, targetPosition));
     }
 
     private boolean isInOriginalPosition() {

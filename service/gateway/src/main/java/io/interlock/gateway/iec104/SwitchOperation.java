@@ -162,6 +162,8 @@ final class SwitchOperation {
             sendActivation(Phase.EXECUTING, nowMs);
         } else if (getEvidence().evaluateEvents(nowMs)) {
             repeatStatus();
+        } else if (phase == Phase.EXECUTING) {
+            getEvidence().evaluateUnacknowledgedExecute();
         }
     }
 
