@@ -131,6 +131,20 @@ class PendingCommandTest {
     }
 
     @Test
+    void protectsAnAcknowledgedCommandThatShowsItsTargetAfterARestartOfTheStation() {
+        Decision close = interlock.requestAndDispatch("tie1", CLOSE, true);
+        interlock.reportAcknowledgement(close, true, null);
+        interlock.restartStation("A");
+        interlock.reportStatus("A", close.permitId(), CommandStatus.UNKNOWN);
+        interlock.changePoint("tie1", PointValue.CLOSED, PointValue.OPEN);
+        interlock.advanceTime(3_000);
+        assertThat(interlock.getPermitState(close)).isEqualTo(PermitState.COMPLETED);
+        assertCloseIsProtected();
+        interlock.advanceTime(630_000);
+        assertCloseHasEnded();
+    }
+
+    @Test
     void requestsASnapshotFromAnyGatewayThatReportsTheEndOfACommandWithoutAPermit() {
         Decision close = interlock.requestAndDispatch("tie1", CLOSE);
         interlock.executeInField(close);

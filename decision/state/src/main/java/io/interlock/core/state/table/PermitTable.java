@@ -238,10 +238,7 @@ public final class PermitTable {
         if (tracked.hasEpoch(epoch)) {
             return progress.applyReport(report, tracked.acknowledged(), isInOriginalPosition(tracked, stations));
         }
-        // A restarted station has no such command. Only its drive may still run, which a release rules out.
-        return progress.targetTimeMs() == null && !Boolean.TRUE.equals(report.isPending())
-                ? progress.markEnded()
-                : progress;
+        return tracked.endsWithRestart() && !Boolean.TRUE.equals(report.isPending()) ? progress.markEnded() : progress;
     }
 
     /** Such a command can no longer act, so its operating window ends, although its permit stays outstanding. */

@@ -121,9 +121,7 @@ final class TelemetryApplier {
     private static boolean wouldListCommand(TrackedPermit tracked, long epoch, StationStream stream) {
         boolean isStationLink = stream.activeGateway() == null && stream.maxCommandDelayMs() == 0;
         return tracked.isReportedPending(epoch)
-                || (isStationLink
-                        && !tracked.hasEpoch(epoch)
-                        && tracked.getProgress().targetTimeMs() == null);
+                || (isStationLink && !tracked.hasEpoch(epoch) && tracked.endsWithRestart());
     }
 
     /** The station read its clock between the time of the watermark and now. */

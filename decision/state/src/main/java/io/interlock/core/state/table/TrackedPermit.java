@@ -72,6 +72,15 @@ public record TrackedPermit(
         return acknowledged && hasEpoch(epoch) && getProgress().isPending();
     }
 
+    /**
+     * Returns whether the command ends when a restarted station does not know it. Its drive may still run, which only a
+     * release rules out. Without an acknowledgement, no reading can end the permit before that.
+     */
+    boolean endsWithRestart() {
+        return getProgress().targetTimeMs() == null
+                && (!acknowledged || getPermit().state() == PermitState.RELEASED);
+    }
+
     Reading getTargetReading() {
         return getPermit().action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN;
     }
