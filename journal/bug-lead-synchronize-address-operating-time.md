@@ -15,4 +15,4 @@ applies, and `DISCONNECTOR_IN_TRAVEL` trusts live sensors at the dispatch.
 
 **Test.** `ProxyOperatingTimeTest` failed before.
 
-**Rerun.** There is no script; it was not run on real processes.
+**Rerun.** The script of proxy-2 held, also without `synchroCheck`. No real process held a close for minutes.

@@ -6,7 +6,7 @@
 
 **Cause.** A line end needed exactly one conductor.
 
-**Fix.** `BoundarySources` also adds a source where parallel circuits end, and where conductors outside every substation reach no source, load or second station. It is `BOUNDARY_UNCONFIRMED`. A node between lines from two stations still counts as a joint, and a line that ends in a load as a feeder.
+**Fix.** `BoundarySources` also adds a source where parallel circuits end, and where conductors outside every substation reach no source, load or second station. It is `BOUNDARY_UNCONFIRMED`. Other external nodes are [a later fix](bug-lead-unmarked-external-node.md).
 
 **Cost.** Where no network lies beyond, an `infeed` row must remove the source.
 

@@ -1,0 +1,11 @@
+# Known bug 33: five smaller items
+
+**Found by** earlier model-run reviews. They were judged by reading; no code changed, and no test was added.
+
+| Item | Verdict |
+| --- | --- |
+| `init` cannot configure IEC 104 stations or proxies | A missing feature. The manual describes the gateway's configuration |
+| The client of 1.0.0 fails on `BYPASS_REMOVAL`, and its followers log false mismatches | Both are in released programs, which this release cannot change |
+| A cluster of one station reports ages up to 0.5 s too low | `ageMs` is the age at the version that was read, and an idle cluster logs an entry every 0.5 s. Decisions use their own log time. Adding the state's age would make it disagree with the `status` of that version |
+| A follower once reported two permits as unproven | Never reproduced; not tried again |
+| Two busbar sections overlap in the diagram of VLEJU | Their horizontal ranges overlap, so `BusbarLayout.assignRows` gives them different rows. That costs space, and shows nothing untrue |
