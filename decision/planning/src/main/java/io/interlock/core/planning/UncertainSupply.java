@@ -48,12 +48,7 @@ final class UncertainSupply {
             plan.applyStep(step.command(), step.overrides());
             int device = step.getDevice();
             if (!step.command().isClose() && !graph.isEarthingSwitch(device)) {
-                (reclosed.contains(device) ? temporary : permanent)
-                        .or(graph.markRegion(
-                                graph.getTerminals(device)
-                                        .filter(node -> isUncertain(node) && mayHaveSupplied(device, node)),
-                                other -> graph.mayConduct(other)
-                                        && graph.getTerminals(other).allMatch(this::isUncertain)));
+                (reclosed.contains(device) ? temporary : permanent).or(markDependentNodes(device));
             }
         }
         temporary.or(permanent);
@@ -61,6 +56,21 @@ final class UncertainSupply {
         temporary.stream().filter(node -> !isUncertain(node)).forEach(permanent::clear);
         temporary.andNot(permanent);
         return new Losses(permanent, temporary);
+    }
+
+    /** Returns the uncertain nodes that the opened {@code device} may have supplied, also through nodes that it certainly did. */
+    private BitSet markDependentNodes(int device) {
+        BitSet connected = graph.markRegion(
+                graph.getTerminals(device)
+                        .filter(node ->
+                                (isUncertain(node) || energizedBefore.get(node)) && mayHaveSupplied(device, node)),
+                graph::isClosed);
+        BitSet dependent = graph.markRegion(
+                connected.stream(),
+                other -> graph.mayConduct(other)
+                        && graph.getTerminals(other).allMatch(node -> connected.get(node) || isUncertain(node)));
+        dependent.and(uncertainNodes);
+        return dependent;
     }
 
     /** A node that the plan has energized no longer depends on its uncertain paths. */

@@ -134,6 +134,25 @@ class PlanRestrictionTest {
     }
 
     @Test
+    void namesAnUncertainLoadBeyondTheAreaThatCertainlyLosesItsSupply() {
+        SimulatedGrid grid = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "a")
+                .addBreaker("B0", "a", "b1", Position.CLOSED)
+                .addDisconnector("B9", "b1", "near", Position.CLOSED)
+                .addBreaker("C0", "c", "c1", Position.CLOSED)
+                .addDisconnector("C9", "c1", "far", Position.CLOSED)
+                .addLine("L1", "near", "far")
+                .addBreaker("F0", "c", "d", Position.CLOSED)
+                .addLoad("D", "d")
+                .addBreaker("T0", "d", "h", Position.OPEN)
+                .addSource("H", "h")
+                .buildDefinition());
+        Stream.of("F0", "T0").forEach(device -> grid.getInterlock().changePoint(device, PointValue.BAD_QUALITY));
+
+        assertNamesLoad(planLine(grid, PlanRequest.Goal.ISOLATE_AND_EARTH).sideEffects(), PlanNote.Kind.LOAD_LOST);
+    }
+
+    @Test
     void namesALoadWhoseUncertainSupplyIsInterrupted() {
         SimulatedGrid grid = new SimulatedGrid(new TestNetworkBuilder()
                 .addSource("G", "bus1")

@@ -78,6 +78,25 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
+    void refusesToCloseOntoATieLineWithATripUnlessItReadsLive() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus", "grid")
+                .addBreaker("A0", "bus", "near", Position.OPEN)
+                .addBreaker("A1", "bus", "near", Position.OPEN)
+                .addSensor("V", "near")
+                .addLine("L", "near", "far")
+                .addSource("neighbor", "far", "grid")
+                .buildDefinition());
+        interlock.changePoint("A1", PointValue.CLOSED, PointValue.OPEN);
+        interlock.changePoint("V", PointValue.DEAD);
+        Request.Command step = createStep(startClosing("A0"), "A0", Action.CLOSE);
+        assertRejected("alice", step, "A1 at A has tripped");
+
+        interlock.changePoint("V", PointValue.LIVE);
+        runStep("alice", step);
+    }
+
+    @Test
     void refusesTheDispatchOfAnIssuedStepAfterAWithdrawalAtTheOtherEnd() {
         interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
         submitRelease("A0", false, null);

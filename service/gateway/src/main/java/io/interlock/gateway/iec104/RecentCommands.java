@@ -1,11 +1,13 @@
 package io.interlock.gateway.iec104;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,15 @@ import java.util.function.Predicate;
  * cannot list pending commands, so after a restore or forced recovery only the gateways know them.
  */
 final class RecentCommands {
+    /** The leader repeats an unresolved command every few seconds, and a copy must not begin its window anew. */
+    private static final long COPY_TIMEOUT_NS = SECONDS.toNanos(30);
+
     private final long maxCommandDelayMs;
+
     private final Map<CommandKey, ReceivedCommand> commands = new LinkedHashMap<>();
+
+    /** By permit id. The leader's limits on unresolved permits bound it. */
+    private final Map<String, Long> lastCopyTimesNs = new HashMap<>();
 
     /** The latest command with a key outlasts the earlier ones, which bounds the table by the station's switches. */
     private record CommandKey(long incarnation, String device, Action action, boolean synchronize) {}
@@ -31,9 +40,12 @@ final class RecentCommands {
     void addCommand(DeliverCommand delivery, long nowNs) {
         FieldCommand command = delivery.command();
         long windowMs = OperatingTimes.DELIVERY_WINDOW_MS + maxCommandDelayMs + delivery.getOperatingTimeBoundMs();
-        commands.put(
-                new CommandKey(command.incarnation(), command.device(), command.action(), command.synchronize()),
-                new ReceivedCommand(command, nowNs, MILLISECONDS.toNanos(windowMs)));
+        lastCopyTimesNs.values().removeIf(copyTimeNs -> nowNs - copyTimeNs > COPY_TIMEOUT_NS);
+        if (lastCopyTimesNs.put(command.permitId(), nowNs) == null) {
+            commands.put(
+                    new CommandKey(command.incarnation(), command.device(), command.action(), command.synchronize()),
+                    new ReceivedCommand(command, nowNs, MILLISECONDS.toNanos(windowMs)));
+        }
     }
 
     /** Removes the commands that had ended when a poll was sent: by their operating window, or as {@code hasEnded} says. */

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -286,6 +287,7 @@ public final class GatewayEndpoint {
         TelemetryResult result = leader.sequencer().submitTelemetry(telemetry, () -> {});
         leader.sequencer()
                 .runAfterCommit(() -> session.acknowledgeBatch(batchId, frameBytes, result.unloggedDevices()));
+        resendCommandsToNewLinks(session, batch.links());
         if (!result.snapshotRequests().isEmpty()) {
             session.sendMessage(new ReplicaToGateway.SnapshotRequest(result.snapshotRequests()));
         }
@@ -372,6 +374,22 @@ public final class GatewayEndpoint {
     private void resendCommands(Collection<GatewaySession> sessions) {
         if (leadership != null) {
             GatewaySession.broadcastMessages(sessions, List.copyOf(unresolvedCommands.values()));
+        }
+    }
+
+    /** A gateway drops a command without a link, and the periodic copy would miss the delivery deadline. */
+    private void resendCommandsToNewLinks(GatewaySession session, List<GatewayToReplica.LinkState> links) {
+        Set<String> stations = links.stream()
+                .filter(GatewayToReplica.LinkState::isUp)
+                .map(GatewayToReplica.LinkState::station)
+                .collect(Collectors.toSet());
+        if (!stations.isEmpty()) {
+            GatewaySession.broadcastMessages(
+                    List.of(session),
+                    unresolvedCommands.values().stream()
+                            .filter(delivery ->
+                                    stations.contains(delivery.command().station()))
+                            .toList());
         }
     }
 

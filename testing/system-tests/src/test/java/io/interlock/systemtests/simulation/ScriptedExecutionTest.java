@@ -16,6 +16,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.ModelCodec;
@@ -53,6 +54,20 @@ class ScriptedExecutionTest {
         assertThat(cluster.log.listChanges(StationLink.class).stream().skip(linkEventCount))
                 .allMatch(link -> link.status() == StationLink.Status.FRESH);
         assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+    }
+
+    @Test
+    void deliversOpeningsThatAreDispatchedWhileTheStationReconnects() {
+        for (String device : List.of("A.SPARE", "A.PROBE", "A.EARLY_PROBE")) {
+            submitClose(device, true);
+            cluster.runForMs(3_000);
+            cluster.dropStationLinks("A", null);
+            Decision opening = submitToLeader(
+                    new Submission("alice", new Request.Command(device, device, Action.OPEN, false, null, true)));
+            cluster.runForMs(4_000);
+
+            assertThat(getPermitState(opening.permitId())).isEqualTo(PermitState.COMPLETED);
+        }
     }
 
     @Test

@@ -56,9 +56,10 @@ public final class CircuitSearch {
     OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
         IntPredicate isOther = other -> other != device;
         for (int terminal : getTerminals(device).toArray()) {
-            OptionalInt restricted = collectUnsuppliedNodes(
-                            IntStream.of(terminal), isOther, false, new IntOpenHashSet())
-                    .intStream()
+            OptionalInt restricted = IntStream.concat(
+                            collectUnsuppliedNodes(IntStream.of(terminal), isOther, false, new IntOpenHashSet())
+                                    .intStream(),
+                            findUnprovenSourceZone(terminal, isOther))
                     .filter(this::isCircuitTerminal)
                     .flatMap(node -> findEndSwitches(node, isRestricted))
                     .findFirst();
@@ -142,6 +143,26 @@ public final class CircuitSearch {
         return false;
     }
 
+    /**
+     * Returns the ends of branches that {@code terminal} may reach without a breaker, if that zone has a source but no live sensor. The source of
+     * a tie line or generator bay is switched outside the model, so it proves no supply.
+     */
+    private IntStream findUnprovenSourceZone(int terminal, IntPredicate isIncluded) {
+        IntSet zone = new IntLinkedOpenHashSet();
+        boolean isLive = searchNodes(
+                terminal,
+                isIncluded
+                        .and(this::mayConduct)
+                        .and(device -> !model.getSwitchKind(device).isLoadBreaking()),
+                this::hasLiveSensor,
+                zone);
+        return !isLive
+                        && zone.intStream()
+                                .anyMatch(node -> !model.getNodeSources(node).isEmpty())
+                ? zone.intStream().filter(this::hasBranch)
+                : IntStream.empty();
+    }
+
     /** Returns the switches that {@code isIncluded} at the circuit end with {@code terminal}. */
     private IntStream findEndSwitches(int terminal, IntPredicate isIncluded) {
         return IntStream.concat(
@@ -206,6 +227,12 @@ public final class CircuitSearch {
     private boolean isCircuitTerminal(int node) {
         return !model.getNodeLoads(node).isEmpty()
                 || getEdges(node).anyMatch(edge -> !adjacency.getKind(edge).isSwitch());
+    }
+
+    private boolean hasBranch(int node) {
+        return getEdges(node)
+                .mapToObj(adjacency::getKind)
+                .anyMatch(kind -> !kind.isSwitch() && kind != EdgeKind.EXTERNAL);
     }
 
     private boolean hasLiveSensor(int node) {
