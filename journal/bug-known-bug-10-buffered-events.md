@@ -36,7 +36,8 @@ an inherited status value after 10 s.
 In `EventSurvivalTest`, the 13 cases that are not expected to fail did so without the fix, and `successorThatFailsDuringItsTakeoverLosesNothing`
 failed with its first version. On a real cluster, an RTU sent 1,500 events at about 1,000 a second, and then the active gateway was killed,
 paused, killed with the leader, or killed with the standby. With and without a connected SCADA, none of 11,951 acknowledged events was lost
-in these eight trials, and at most 15 were repeated in one. Without the fix, a kill lost all 1,496 for an absent SCADA.
+in these eight trials, and at most 15 were repeated in one. A second run, on the final build, lost none of 11,945 and repeated at most 18.
+Without the fix, a kill lost all 1,496 for an absent SCADA.
 
 ## What remains
 
