@@ -1,0 +1,38 @@
+# Known bugs 14 and 30: Undecided refusals
+
+**Found by** the work gate after the fix of [known-2](bug-known-2-overtaken-close.md), and by `EvaluatorPropertyTest`. **Partly fixed.**
+
+**Symptom.** 12 of 32,407 recorded requests were refused as undecided.
+
+**Cause.** A command's region was searched for only 512 steps. Beside a larger silent area, each dispatched close in the grid needed a proof. At a silent
+station, that proof has cases for every unknown switch, and a few of them exhaust the limit.
+
+**Fix.** If the conflict of a state rule needs more than 8,000 steps, and none of its regions was bounded, the kernel searches those regions for up to 16,384 steps.
+All permits share the result. Seven of the 12 commands are now permitted.
+
+| `bench --scenario restoration --warm-up 10 --duration 35`, seeds 9301 to 9303, 16 cores | Undecided, of about 3,100 | Slowest answer, ms |
+| --- | --- | --- |
+| 3.1.0 | 0, 0, 0 | 21, 28, 88 |
+| a99712af | 1, 1, 12 | 89, 114, 179 |
+| cc34ee5e | 0, 2, 0 | 34, 170, 52 |
+
+**Failed attempt.** A limit of 40,000 for every region permitted the same seven, and raised the mean work of the five traces by a factor of 1.3 to 10.
+
+**Cost.** The worst recorded request rose from 739,178 to 830,175 steps, and the mean of `mostly-silent-crowded` from 2,066 to 2,187. The means of the four
+other traces with silent stations fell by 9 to 21%.
+
+**Tests.** `SilentAreaTest.excludesOnlyTheDispatchedCloseOutsideTheArea` fails without the longer search. `WorkGateTest` holds the permitted counts.
+
+## Still open
+
+- **Five requests stay undecided** (`WorkGateTest.leavesRequestsUndecided`). Each closes a switch, and the longer regions do not exclude a dispatched close
+  at a silent station under `DISCONNECTOR_IN_TRAVEL`. With 8 million steps the prover found neither a proof nor a violating world, so we do not know whether they are safe.
+- **An undecided overridable rule refuses an opening** (`SilentAreaTest.refusesAnOpeningWhoseOverridableRuleIsUndecided`), where the specification has a note.
+  The test lowers the work limit; no recorded request shows it. The kernel would have to permit without a proof, after checking by itself that an unknown reading is
+  involved and that the plain bounds show no violation, and followers would have to repeat that. It was not built.
+- **The timeout of a repeated search has no step limit,** because `Search.hasEnded` stays true. It was left: an attempt after an ended search checks its hints
+  without a limit anyway, so a limit here would add undecided refusals and leave the longest stall as it is. This is from reading, and has no test.
+- **Known bug 30** failed on 2 of 200,000 seeds, and both have the same cause: a conflict under `DISCONNECTOR_IN_TRAVEL` reaches its limit, unless a cache saves work.
+  In seed 69,729, a cached support proves a permit at a silent device, for which the prover searches no proof of its own; without it, a safe close is refused.
+  In seed 62,594, a cached proof of another conflict leaves the budget for the 122,965 steps that the violating world needs. Any limit has such a border,
+  so only a prover that decides these conflicts would remove it. `EvaluatorPropertyTest.leavesAConflictUndecidedDependingOnEarlierRequests` has both seeds.
