@@ -3,8 +3,8 @@
 - **Found by:** The model-run test of the fixes of alarms.
 - **Symptom:** A back-fed held section, never dead, got `HELD_SECTION_LIVE` anew.
 - **Cause:** An unknown sensor made the section dead for the baseline.
-- **Fix:** `LiveEvidence` keeps the source and the sensor as causes until known readings end them, and only a new cause raises the alarm.
+- **Fix:** `LiveEvidence` remembers the live sensor until one reads dead, and only new evidence raises the alarm (see orders-60).
   Requiring proof for the baseline was rejected: it loses the alarm of a section with a failed sensor.
 - **Cost:** A field of the findings at format level 4.
-- **Test:** `AlarmEvidenceTest.raisesAClearedHoldAlarmOnlyAfterItsCauseHasEnded` failed without the fix, and passes with it.
+- **Test:** `AlarmEvidenceTest.raisesAClearedHoldAlarmOnlyAfterASensorHasReadDead` failed without the fix, and passes with it.
 - **Rerun:** The case and its control held on a real cluster, in one run each.

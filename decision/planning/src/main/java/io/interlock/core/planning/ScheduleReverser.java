@@ -4,6 +4,7 @@ import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.Schedule;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
@@ -22,7 +23,12 @@ public final class ScheduleReverser {
     /** As {@link #reverseSchedule}, from the positions that {@code schedule} will leave. */
     static Plan reverseFutureSchedule(InterlockState state, Schedule schedule) {
         PlanBuilder plan = new PlanBuilder(state);
-        ScheduleChecker.resolveSteps(plan.getStudy(), schedule.steps()).forEach(plan.getStudy()::applyCommand);
+        for (Command command : ScheduleChecker.resolveSteps(plan.getStudy(), schedule.steps())) {
+            // A switch that the study has moved needs no release, so one that is already open must not count as moved.
+            if (!plan.getGraph().isInPosition(command.device(), command.action())) {
+                plan.getStudy().applyCommand(command);
+            }
+        }
         return reverseSchedule(state, plan, schedule);
     }
 

@@ -9,6 +9,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
@@ -31,6 +32,20 @@ class OrderReversalTest {
         assertThat(OrderStudies.reverseOrder(interlock.getState(), order).steps())
                 .map(step -> step.action() + " " + step.device())
                 .containsExactly("CLOSE Q9", "CLOSE Q0");
+    }
+
+    @Test
+    void doesNotReverseTheOpeningOfABreakerThatHasTrippedBeforeTheStart() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addBreaker("Q0", "a", "b", Position.CLOSED)
+                .buildDefinition());
+        interlock.changePoint("Q0", PointValue.OPEN);
+        List<OrderStep> steps = List.of(new OrderStep("Q0", Action.OPEN, false, null));
+        SwitchingOrder order = (SwitchingOrder)
+                interlock.submitRequest("alice", new OrderRequest.CreateOrder(null, "test", steps, false, List.of()));
+
+        assertThat(OrderStudies.reverseOrder(interlock.getState(), order).steps())
+                .isEmpty();
     }
 
     @Test

@@ -17,7 +17,7 @@ final class Energizations {
     private final BitSet certainWithSource = new BitSet();
     private final BitSet certainWithLiveSensor = new BitSet();
     private final BitSet certainWithDeadSensor = new BitSet();
-    private final BitSet certainWithPossiblyLiveSensor = new BitSet();
+
     private final BitSet possibleWithSource = new BitSet();
     private final BitSet possibleWithPossiblyLiveSensor = new BitSet();
 
@@ -33,7 +33,7 @@ final class Energizations {
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             Reading reading = topology.getReading(sensor);
             if (reading != Reading.DEAD && !topology.isOutOfService(sensor)) {
-                certainWithPossiblyLiveSensor.set(certain.getLabel(model.getNode1(sensor)));
+
                 possibleWithPossiblyLiveSensor.set(possible.getLabel(model.getNode1(sensor)));
             }
             if (!reading.isUnknown() && !topology.isOutOfService(sensor)) {
@@ -60,11 +60,11 @@ final class Energizations {
         return certainWithLiveSensor.get(certain.getLabel(node));
     }
 
-    /** Returns whether all sensors that {@code node} may reach read dead, or all of those that it certainly reaches, if any. */
-    boolean areSensorsDead(int node) {
+    /** Returns whether all sensors that {@code node} may reach read dead, or it certainly reaches a dead one and no live one. */
+    boolean readsDead(int node) {
         int label = certain.getLabel(node);
         return !possibleWithPossiblyLiveSensor.get(possible.getLabel(node))
-                || (certainWithDeadSensor.get(label) && !certainWithPossiblyLiveSensor.get(label));
+                || (certainWithDeadSensor.get(label) && !certainWithLiveSensor.get(label));
     }
 
     /** Returns whether no unknown reading can hide a source or a back-feed. One dead sensor proves nothing, as it may have failed. */

@@ -140,30 +140,26 @@ public final class GridScanner {
             if (state.getFormatLevel() < StationFindings.BASELINE_LEVEL) {
                 return LiveEvidence.NONE;
             }
-            Set<String> previousSourceHolds = new HashSet<>(previous.sourceHolds());
+
             Set<String> previousSensorHolds = new HashSet<>(previous.sensorHolds());
-            List<String> sourceHolds = new ArrayList<>();
+
             List<String> sensorHolds = new ArrayList<>();
             for (Tag hold : listTags(station, TagKind.HOLD)) {
                 int node = state.findTagTarget(hold);
-                if (previousSourceHolds.contains(hold.id()) ? grid.mayReachSource(node) : grid.reachesSource(node)) {
-                    sourceHolds.add(hold.id());
-                }
-                if (previousSensorHolds.contains(hold.id())
-                        ? !grid.areSensorsDead(node)
-                        : grid.reachesLiveSensor(node)) {
+
+                if (previousSensorHolds.contains(hold.id()) ? !grid.readsDead(node) : grid.reachesLiveSensor(node)) {
                     sensorHolds.add(hold.id());
                 }
             }
             List<String> backFedLoads = new ArrayList<>();
             visitCustomers(station, (id, node) -> {
                 if (previous.backFedLoads().contains(id)
-                        ? !grid.reachesSource(node) && !grid.areSensorsDead(node)
+                        ? !grid.reachesSource(node) && !grid.readsDead(node)
                         : !grid.mayReachSource(node) && grid.reachesLiveSensor(node)) {
                     backFedLoads.add(id);
                 }
             });
-            return new LiveEvidence(sourceHolds, sensorHolds, backFedLoads);
+            return new LiveEvidence(sensorHolds, backFedLoads);
         }
 
         /** Passes the id and the node of each customer of {@code station} to {@code visitor}. */
@@ -210,8 +206,7 @@ public final class GridScanner {
                     notDead.add(hold.id());
                 }
                 if (wasDead
-                        && ((grid.reachesSource(node)
-                                        && !previousEvidence.sourceHolds().contains(hold.id()))
+                        && (grid.reachesSource(node)
                                 || (grid.reachesLiveSensor(node)
                                         && !previousEvidence.sensorHolds().contains(hold.id())))) {
                     energized.add(hold);

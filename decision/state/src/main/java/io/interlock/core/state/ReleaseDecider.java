@@ -3,6 +3,7 @@ package io.interlock.core.state;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
@@ -13,6 +14,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.state.order.OrderTable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -42,20 +44,24 @@ final class ReleaseDecider {
                 .collect(Collectors.toSet());
         GridModel model = state.getModel();
         List<String> devices = IntStream.range(0, model.getSwitchCount())
-                .mapToObj(state::findOpenSwitch)
-                .filter(opening -> opening != null
-                        && (opening.releasedBy() != null
-                                || (pendingCloses.contains(opening.device())
-                                        && opening.withdrawal() == null
-                                        && !opening.isUnreleasedTrip()
-                                        && model.getSwitchKind(model.getPoints().requireIndex(opening.device()))
-                                                .isLoadBreaking())))
-                .map(OpenSwitch::device)
+                .filter(device -> needsWithdrawal(state, device, pendingCloses))
+                .mapToObj(model.getPoints()::getId)
                 .toList();
         Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");
         Receipt receipt = new Receipt(
                 new Submission(RESTORE_USER, request), new SwitchRelease(RESTORE_USER, true, devices, List.of()));
         return devices.isEmpty() ? Optional.empty() : Optional.of(new EntryContent.Answer(receipt, null));
+    }
+
+    private static boolean needsWithdrawal(InterlockState state, int device, Set<String> pendingCloses) {
+        OpenSwitch opening = state.findOpenSwitch(device);
+        if (opening != null && opening.releasedBy() != null) {
+            return true;
+        }
+        return pendingCloses.contains(state.getModel().getPoints().getId(device))
+                && state.getModel().getSwitchKind(device).isLoadBreaking()
+                && state.getSupervision().findKnownValue(device, state.getTables()) == Reading.OPEN
+                && OrderRules.findRestriction(state, device) == null;
     }
 
     static SwitchRelease releaseSwitches(InterlockState state, User user, Request.ReleaseSwitches request) {

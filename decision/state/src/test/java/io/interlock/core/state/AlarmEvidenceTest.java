@@ -53,20 +53,35 @@ class AlarmEvidenceTest {
         assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE, AlarmCode.EARTHED_SECTION_LIVE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"V, LIVE, DEAD", "Q0, CLOSED, OPEN"})
-    void raisesAClearedHoldAlarmOnlyAfterItsCauseHasEnded(String point, PointValue liveValue, PointValue deadValue) {
+    @Test
+    void raisesAClearedHoldAlarmOnlyAfterASensorHasReadDead() {
         addHold();
-        changeAndScan(point, liveValue);
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        changeAndScan("V", PointValue.LIVE);
         clearAlarm(AlarmCode.HELD_SECTION_LIVE);
 
-        changeAndScan(point, PointValue.BAD_QUALITY);
+        changeAndScan("V", PointValue.BAD_QUALITY);
         interlock.reloadFollower();
-        changeAndScan(point, liveValue);
+        changeAndScan("V", PointValue.LIVE);
         assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
 
-        changeAndScan(point, deadValue);
-        changeAndScan(point, liveValue);
+        changeAndScan("V", PointValue.DEAD);
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesTheAlarmOfAHoldThatWasLiveAtFirstAndThenReadDeadBesideUnknownReadings() {
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        interlock.changePoint("V", PointValue.LIVE);
+        interlock.changePoint("Q0", PointValue.CLOSED);
+        addHold();
+        scanGrid();
+        interlock.changePoint("Q0", PointValue.BAD_QUALITY);
+        changeAndScan("V", PointValue.DEAD);
+
+        changeAndScan("Q0", PointValue.CLOSED);
+
         assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
     }
 

@@ -15,6 +15,8 @@ import io.interlock.core.state.order.OrderRules;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderApprovalTest extends AbstractOrderTest {
     @Test
@@ -29,8 +31,13 @@ class OrderApprovalTest extends AbstractOrderTest {
         runStep("alice", createStep(reversal, "Q1", Action.OPEN));
     }
 
-    @Test
-    void requiresApprovalOfAStoredReversalOfAnOrderThatRanInPart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requiresApprovalOfAStoredReversalOfAnOrderThatRanInPart(boolean hasEarlierOrder) {
+        if (hasEarlierOrder) {
+            runStep("alice", createStep(startApprovedOrder("Q2"), "Q2", Action.CLOSE));
+            interlock.executeInField(interlock.requestAndDispatch("Q2", Action.OPEN));
+        }
         var steps = Stream.of("Q2", "Q1")
                 .map(device -> new OrderStep(device, Action.OPEN, false, null))
                 .toList();

@@ -143,6 +143,23 @@ class SwitchReleaseTest {
     }
 
     @Test
+    void needsAReleaseAfterARestoreForANormallyOpenBreakerThatAStoredOrderMayHaveClosed() {
+        TestInterlock tie = new TestInterlock(new TestNetworkBuilder()
+                .addBreaker("Q0", "a", "b", Position.OPEN)
+                .buildDefinition());
+        tie.submitRequest(
+                "alice",
+                new Request.OrderRequest.CreateOrder(
+                        null, "Transfer", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), false, List.of()));
+
+        tie.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+
+        assertThat(tie.getState().findOpenSwitch(0))
+                .extracting(OpenSwitch::withdrawal)
+                .isNotNull();
+    }
+
+    @Test
     void keepsTheWithdrawalOfADisconnectorThatBecomesNormallyOpen() {
         interlock.changePoint("B9", PointValue.OPEN);
         submitRelease("alice", true, null, "B9");

@@ -163,7 +163,8 @@ public final class OrderRules {
         }
         Set<String> orderIds = new HashSet<>();
         for (Map.Entry<String, Action> first : firstActions.entrySet()) {
-            if (first.getValue() == lastActions.get(first.getKey())) {
+            if (first.getValue() == lastActions.get(first.getKey())
+                    && !isDone(state, new OrderStep(first.getKey(), first.getValue(), false, null))) {
                 SwitchMark.ApprovedMove move =
                         state.getOrders().getMark(first.getKey()).approvedMove();
                 if (move != null && move.action() != first.getValue()) {
