@@ -111,6 +111,19 @@ class BoundarySourceTest extends ImportTestBase {
     }
 
     @Test
+    void rejectsUnconfirmedSharedGroundBehindTheBreakerOfATieLine() {
+        document.addStation("C", "c1", "c2", "c3", "g")
+                .addEquipment("ACLineSegment", "L2", "a2", "c1")
+                .addSwitch("Breaker", "Q1", false, "c1", "c2")
+                .addSwitch("Disconnector", "Q9", false, "c2", "c3")
+                .addEquipment("EnergyConsumer", "E", "c3")
+                .addSwitch("Disconnector", "Q8", true, "c2", "g")
+                .addSwitch("Disconnector", "Q52", true, "c3", "g")
+                .addEquipment("Ground", "earth", "g");
+        assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
+    }
+
+    @Test
     void rejectsUnconfirmedSharedGroundOfTieLine() {
         document.addLineNode("g")
                 .addSwitch("Disconnector", "Q9", false, "a2", "a3")

@@ -138,6 +138,18 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
+    void replacesTheCauseOfAStopByALaterUpstreamTrip() {
+        String id = startClosing("F0", "X0");
+        runStep("alice", createStep(id, "F0", Action.CLOSE));
+        interlock.changePoint("F0", PointValue.OPEN, PointValue.CLOSED);
+        assertThat(getOrder(id).stopReason()).contains("F0 at A tripped");
+
+        interlock.changePoint("T0", PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).contains("T0 at A tripped");
+    }
+
+    @Test
     void continuesAfterTheTripOfAnotherCircuit() {
         String id = startClosing("F0", "X0");
         runStep("alice", createStep(id, "F0", Action.CLOSE));

@@ -35,7 +35,15 @@ final class EarthResolver {
      */
     static void rejectUnconfirmedEarthsAtSources(SourceNetwork network) {
         EquipmentGraph graph = new EquipmentGraph(network);
-        Set<String> sourceZones = graph.findSuppliedNodes(item -> !item.role().isLoadBreaking());
+        Set<String> sourceZones =
+                new HashSet<>(graph.findSuppliedNodes(item -> !item.role().isLoadBreaking()));
+        // A tie line can be dead while its breaker is closed.
+        sourceZones.addAll(graph.findReachableNodes(
+                network.getEquipment().stream()
+                        .filter(item -> network.hasWarning(ImportWarning.BOUNDARY_SOURCE, item))
+                        .flatMap(item -> item.nodes().stream())
+                        .toList(),
+                item -> true));
         for (Equipment item : network.getEquipment()) {
             if (item.isSeriesSwitch()
                     && network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item)
@@ -45,7 +53,7 @@ final class EarthResolver {
                             .anyMatch(other -> network.hasWarning(ImportWarning.DIRECT_EARTH, other))) {
                 network.addError(
                         item.getLabel(),
-                        "it may be an earthing switch on a shared earth, and no breaker separates it from a source. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
+                        "it may be an earthing switch on a shared earth, and a tie line or a source without a breaker can reach it. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
                                 + item.role());
             }
         }

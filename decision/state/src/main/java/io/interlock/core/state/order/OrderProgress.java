@@ -86,7 +86,11 @@ final class OrderProgress {
                 && (step.completion() == null || step.completion().moved())) {
             String message =
                     OrderRules.describeDeparture(state, trip).message() + " This step may have closed onto a fault.";
-            interruptStep(index, new OrderStep.Interruption(trip.wallTimeMs(), message, null));
+            // A new cause replaces an unresolved one, so that a request to resume must have seen it.
+            if (!step.hasUnresolvedInterruption()
+                    || !Objects.requireNonNull(step.interruption()).message().equals(message)) {
+                setStep(index, step.withInterruption(new OrderStep.Interruption(trip.wallTimeMs(), message, null)));
+            }
         }
     }
 
