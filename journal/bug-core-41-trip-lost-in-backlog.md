@@ -16,3 +16,5 @@ backlog began, and took every such position for a repetition. The same leader ma
 An RTU whose clock is over 2 s ahead can have a queued trip recorded twice. Without valid time tags, the movements of core-42 are still not recorded, and only the releases end.
 
 **Tests.** `StreamMergerTest.recordsATripInABacklogThatBeganInAnEarlierTerm` and `endsAReleaseIfARepeatedTripMayBeANewOne`; `Iec104BacklogTest.endsTheBacklogOfABusyStationAtAnEventWithALaterTimeTag`.
+
+**Rerun.** Both scripts and their controls hold, each with 16 of 16 movements and status 409. Before time tags were used, core-42 had no movement, but no release survived.

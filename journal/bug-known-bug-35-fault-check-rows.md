@@ -17,6 +17,10 @@ The false positive did not recur in that run, so only the scripted test covers i
 
 **Other rows (36).** `TRIP_RECORDS` also fails for a commanded opening that is recorded as a trip. The new row `DISCONNECTOR_IN_TRAVEL` had 4 cases in that record, and no violation.
 
+**`OPENING_EXCEPTION` under overload.** `FaultRunTest` failed once at a load average of 108 on 32 cores. A station had moved to the other gateway without an injected fault. The old one
+closed the SCADA's connection, and three of its selects were refused as `UNDELIVERABLE` 1 s later, when the station was fresh again. That is right, because a disconnection cancels a selection.
+The check knew handovers only after a fault. It now also accepts such a refusal if the SCADA was disconnected before any confirmation, and the samples show a change of that station's gateway within 5 s.
+
 **Unchanged.**
 
 - `OPENING_EXCEPTION`, `RECOVERY`, `ANSWER_TIME` and `FaultRunTest` keep their allowances for slow answers (36, 37). Without them they are timed tests, and the service [misses those targets](../docs/guarantees.md#results).

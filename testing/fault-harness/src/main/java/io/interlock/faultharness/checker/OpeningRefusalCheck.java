@@ -74,7 +74,10 @@ final class OpeningRefusalCheck {
             case "ALREADY_IN_POSITION" ->
                 !hasConstantReport(device, true, refusal.earliestNs() - FieldHistory.MAX_READING_AGE_NS, refusal);
             case "UNDELIVERABLE" ->
-                !isFresh(refusal) || mayComeFromReplacedGateway(refusal) || mayHaveMissedDeadline(refusal);
+                !isFresh(refusal)
+                        || mayComeFromReplacedGateway(refusal)
+                        || wasDisconnectedByHandover(refusal)
+                        || mayHaveMissedDeadline(refusal);
             case "ADDRESS_UNVERIFIED" ->
                 dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
                         .anyMatch(dispatch -> explainsSuspicion(dispatch, refusal));
@@ -116,6 +119,19 @@ final class OpeningRefusalCheck {
         return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/")
                 && startTimesNs.anyMatch(startNs -> run.field()
                         .hasNewConnection(refusal.decision().device().station(), startNs, refusal.latestNs()));
+    }
+
+    /** Overload too can move a station to the other gateway. The SCADA then loses its connection, and never sees the refusal. */
+    private boolean wasDisconnectedByHandover(TimedDecision refusal) {
+        return run.clients()
+                .findScadaCommand(refusal.decision())
+                .filter(command -> !command.hasPositiveConfirmation() && !command.hasNegativeConfirmation())
+                .filter(command -> run.service()
+                        .hasGatewayChange(
+                                refusal.decision().device().station(),
+                                command.sendNs() - RECOVERY_NS,
+                                command.receiveNs() + RECOVERY_NS))
+                .isPresent();
     }
 
     /**

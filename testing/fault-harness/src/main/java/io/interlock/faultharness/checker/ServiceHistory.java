@@ -80,10 +80,7 @@ final class ServiceHistory {
                 || !listFaults(startNs, endNs).isEmpty()
                 || leadershipsByTerm.values().stream()
                         .noneMatch(period -> period.startNs() <= startNs && endNs <= period.endNs())
-                || gatewayChanges.stream()
-                        .anyMatch(change -> change.station().equals(station)
-                                && startNs <= change.sendNs()
-                                && change.sendNs() <= endNs)) {
+                || hasGatewayChange(station, startNs, endNs)) {
             return false;
         }
         long previousSendNs = first.getValue().sendNs();
@@ -99,6 +96,13 @@ final class ServiceHistory {
             previousSendNs = sample.sendNs();
         }
         return false;
+    }
+
+    /** Returns whether a sample between the two times showed another active gateway of {@code station}. */
+    boolean hasGatewayChange(String station, long startNs, long endNs) {
+        return gatewayChanges.stream()
+                .anyMatch(change ->
+                        change.station().equals(station) && startNs <= change.sendNs() && change.sendNs() <= endNs);
     }
 
     List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {

@@ -107,7 +107,26 @@ class OpeningCheckTest {
         run.assertViolation(directory, expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "DISCONNECTED, A, 6,",
+        "DISCONNECTED, A, 2, OPENING_EXCEPTION",
+        "DISCONNECTED, B, 6, OPENING_EXCEPTION",
+        "NEGATIVE, A, 6, OPENING_EXCEPTION"
+    })
+    void acceptsARefusalWithoutAFaultOnlyIfAHandoverDisconnectedTheScada(
+            String confirmation, String station, double changeTime, Promise expected) throws IOException {
+        run.sampleLinksAround(8, "B");
+        run.addObservation(new RecordedObservation.GatewayChange(station, ScriptedRecord.toNanos(changeTime)));
+        refuseScadaOpening(7.9, "takeover", confirmation);
+        run.assertViolation(directory, expected);
+    }
+
     private void refuseScadaOpening(double sendTime, String message) {
+        refuseScadaOpening(sendTime, message, "NEGATIVE");
+    }
+
+    private void refuseScadaOpening(double sendTime, String message, String confirmation) {
         ObjectNode refusal = run.createDecision("REFUSED", "A.QC", "")
                 .put("action", "OPEN")
                 .put("user", ScadaCommand.USER)
@@ -115,7 +134,7 @@ class OpeningCheckTest {
         refusal.putArray("reasons").addObject().put("code", "UNDELIVERABLE").put("message", message);
         run.logDecision(refusal);
         run.addObservation(new ScadaCommand(
-                "00", "SELECT", ScriptedRecord.toNanos(sendTime), ScriptedRecord.toNanos(8.01), "NEGATIVE"));
+                "00", "SELECT", ScriptedRecord.toNanos(sendTime), ScriptedRecord.toNanos(8.01), confirmation));
         run.decideClose(8.1, "REFUSED", "B.Q9", "");
     }
 
