@@ -46,3 +46,4 @@ The station link missed 2 in each, which we did not trace.
 
 **Still open.** The duplicates, which arise when leaders change repeatedly while the gateways' reports lag differently. Only a log of how far each gateway's movements are recorded would end them, and
 that was not attempted. A trip is still lost, and releases end, if a second leader fails before the takeover.
+`StreamMergerTest.recordsATripOnceIfTheStandbyReportsItOnlyToTheNextLeader` is expected to fail.

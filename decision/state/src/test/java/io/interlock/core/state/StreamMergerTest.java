@@ -16,6 +16,7 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -301,6 +302,29 @@ class StreamMergerTest {
         }
         assertThat(listMovements()).containsExactly(Action.OPEN);
         assertThat(hasUnreleasedTrip()).isEqualTo(endsRelease);
+    }
+
+    @Test
+    void recordsATripOnceIfTheStandbyReportsItOnlyToTheNextLeader() {
+        first.addReclosedTrip(false).sendChanges();
+        assertThat(listMovements()).hasSize(2);
+        interlock.startTerm(0);
+        second.addReclosedTrip(false).sendChanges();
+        second.takeOver();
+        List<Action> movements = listMovements();
+        KnownBugs.expectFailure("history-2", () -> assertThat(movements).hasSize(2));
+    }
+
+    /** Without time tags, the gateway marks the events as a backlog. */
+    @Test
+    void recordsANewTripIfTheStationRepeatsNoTripOfTheOutage() {
+        first.value = PointValue.OPEN;
+        first.restartStream();
+        pollStation(10_000, first);
+        assertThat(listMovements()).containsExactly(Action.OPEN);
+        first.addBacklogCloseAndTrip().sendChanges();
+        List<Action> movements = listMovements();
+        KnownBugs.expectFailure("core-42", () -> assertThat(movements).hasSize(3));
     }
 
     private void releaseBreaker() {
