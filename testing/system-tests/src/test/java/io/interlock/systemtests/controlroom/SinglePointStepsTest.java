@@ -4,6 +4,7 @@ import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.model.Action;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @ExtendWith(ClusterLogReporter.class)
 class SinglePointStepsTest {
-    private static final List<String> LINES = List.of("L1", "L2", "L3");
+    private static final List<String> LINES = List.of("L1", "L2", "L3", "L4", "L5");
 
     @TempDir
     private static Path directory;
@@ -92,6 +94,33 @@ class SinglePointStepsTest {
     void runsAnOrder() {
         assertThat(Cli.runSuccessfully("orders", "run", createOrder("L2"), "--cluster", directory))
                 .contains("3. CLOSE L2.Q8: COMPLETED");
+    }
+
+    @Test
+    void waitsForTheDrivesOfEarlierCommandsBeforeTheFirstStep() throws IOException {
+        Session session = cluster.openSession("operator1");
+        for (String device : List.of("L4.Q9", "L4.Q1", "L5.Q9", "L5.Q1")) {
+            session.awaitFieldResult(
+                            session.submitCommand(new Request.Command(device, device, Action.OPEN, false, null, true))
+                                    .join()
+                                    .permit()
+                                    .id())
+                    .join();
+        }
+        String orderId = session.getOrders()
+                .createOrder("L5", listSteps("L5").subList(2, 3), false, List.of())
+                .join()
+                .id();
+        Path file = Files.write(
+                directory.resolve("earthing.json"),
+                Json.write(new Schedule(listSteps("L4").subList(2, 3))));
+
+        CompletableFuture<String> order = CompletableFuture.supplyAsync(
+                () -> Cli.runSuccessfully("orders", "run", orderId, "--cluster", directory));
+
+        assertThat(Cli.runSuccessfully("schedule", "run", file, "--cluster", directory))
+                .contains("1. CLOSE L4.Q8: COMPLETED");
+        assertThat(order.join()).contains("1. CLOSE L5.Q8: COMPLETED");
     }
 
     @Test

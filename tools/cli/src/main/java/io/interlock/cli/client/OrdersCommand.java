@@ -123,6 +123,9 @@ public final class OrdersCommand extends SteppingCommand {
             @Option(names = "--override-justification", paramLabel = "TEXT", description = OVERRIDE_HELP) @Nullable
                     String justification) {
         return runWithSession(session -> {
+            waitForDrivesBeforeRun(
+                    session,
+                    () -> session.getOrders().checkOrder(orderId).join().report());
             boolean hasWaited = false;
             while (true) {
                 OrderCheck check = session.getOrders().checkOrder(orderId).join();

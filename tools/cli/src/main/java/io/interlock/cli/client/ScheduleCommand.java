@@ -44,6 +44,8 @@ public final class ScheduleCommand extends SteppingCommand {
                     String justification) {
         Schedule schedule = readSchedule(file);
         return runWithSession(session -> {
+            waitForDrivesBeforeRun(
+                    session, () -> session.checkSchedule(schedule).join());
             ScheduleReport report = session.checkSchedule(schedule).join();
             if (!isRunnable(report, justification)) {
                 return printReport(report);

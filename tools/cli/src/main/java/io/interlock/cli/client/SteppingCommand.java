@@ -13,6 +13,7 @@ import io.interlock.core.api.schedule.ScheduleStep;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,20 +38,33 @@ abstract class SteppingCommand extends ClientCommand {
      * Returns whether it has waited.
      */
     static boolean waitForDrives(Session session, ScheduleStep step) {
+        return waitForDrives(
+                session,
+                () -> session
+                        .previewCommand(
+                                new WhatIfRequest(step.device(), step.action(), step.synchronize(), null, false))
+                        .join()
+                        .reasons()
+                        .stream());
+    }
+
+    /** As the other overload, for a drive that refuses any step in the report of {@code check}. */
+    static void waitForDrivesBeforeRun(Session session, Supplier<ScheduleReport> check) {
+        waitForDrives(session, () -> check.get().steps().stream().flatMap(result -> result.reasons().stream()));
+    }
+
+    private static boolean waitForDrives(Session session, Supplier<Stream<Reason>> reasons) {
         int waitedSeconds = 0;
-        for (; waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlockedByCompletedCommand(session, step); waitedSeconds++) {
+        for (;
+                waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlockedByCompletedCommand(session, reasons.get());
+                waitedSeconds++) {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }
         return waitedSeconds > 0;
     }
 
-    private static boolean isBlockedByCompletedCommand(Session session, ScheduleStep step) {
-        return session
-                .previewCommand(new WhatIfRequest(step.device(), step.action(), step.synchronize(), null, false))
-                .join()
-                .reasons()
-                .stream()
-                .flatMap(reason -> Stream.ofNullable(reason.conflict()))
+    private static boolean isBlockedByCompletedCommand(Session session, Stream<Reason> reasons) {
+        return reasons.flatMap(reason -> Stream.ofNullable(reason.conflict()))
                 .anyMatch(conflict ->
                         session.getPermit(conflict.permitId()).join().state() == PermitState.COMPLETED);
     }
