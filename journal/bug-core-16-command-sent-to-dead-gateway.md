@@ -7,10 +7,14 @@
 **Cause.** A new leader inherits the logged active gateway and epoch, and bound commands to them without having heard from that gateway.
 
 **Fix.** `CommandGate` holds each opening and each dispatch until the active gateway has answered the new leader. It logs the loss of that
-station's link at once if the gateway has no session, and after 200 ms if it stays silent while another linked gateway answers. The
+station's link at once if the gateway has no session, and after its round trip plus 200 ms if it stays silent while another linked gateway answers. The
 command then waits up to 150 ms for the takeover, and is otherwise `UNDELIVERABLE`.
 
 **First attempt.** It covered only openings, and only a gateway without a session. A host that loses power leaves its session open.
+
+**Second attempt.** It waited a fixed 200 ms. The model-run test of the change showed that a healthy gateway with a round trip of 300 ms then
+lost its station, and a permit, in 4 of 6 leader changes. `GatewayChangeTest.newLeaderWaitsForTheRoundTripOfADistantGateway` shows that.
+A 3.1.0 gateway reports no round trip, and still gets 200 ms.
 
 **Cost.** Those waits, only in a new term. A gateway that is merely slow loses a commanded station to the other one.
 

@@ -1,18 +1,18 @@
-# field-20: The gateways evicted each other at an RTU that keeps only its newest TCP connection
+# field-20: The gateways evict each other at an RTU that keeps only its newest TCP connection (open)
 
 **Found by** the model-run test of the field path.
 
 **Symptom.** 52 disconnections of the SCADA in 30 s, and a false `FOREIGN_MASTER`.
 
-**Cause.** The standby dialed again whatever its role.
+**Cause.** The standby dials again whatever its role.
 
-**Fix.** `SocketEvictionDetector` counts how often one gateway loses its connection as the other connects. After three times the leader suspends
-the dialing of the disconnected gateway, until no connection works. Two connections that coexist discard the count.
+**Failed attempt.** The leader counted how often one gateway lost its connection within 500 ms of the other's connecting. After three times it
+suspended the standby's dialing. The script and its control held, but the model-run test of the change found three faults, so it was undone:
 
-**Cost.** The message `DialControl` at format level 4; 3.1.0 gateways still evict each other. Such an RTU has no hot standby. Without a
-leader, the suspended gateway dials after 5 s and then once a minute, which evicts a working connection. Stations without
-`singleActiveConnection` are not covered.
+- field-52: a foreign master that reconnects within 0.5 s caused the same pattern at an ordinary RTU. It was evicted 60 to 96 times in 40 s, without `FOREIGN_MASTER`.
+- A 3.1.0 leader never ended a suspension, so the station stayed unreachable after the active gateway died.
+- An active gateway that was cut off from the replicas still evicted its successor.
 
-**Tests.** `SingleSocketOutstationTest`, which also requires a takeover within 3 s after four kinds of fault.
+Timing alone does not tell the two kinds of eviction apart.
 
-**Rerun.** `standby_evicts_active_connection.py` (no disconnection and no alarm in 30 s) and its control held.
+**Tests.** `standby_evicts_active_connection.py` is the expected failure. `SingleActiveConnectionTest.masterThatEvictsEachConnectionAtOnceRaisesTheAlarm` covers the fast foreign master.

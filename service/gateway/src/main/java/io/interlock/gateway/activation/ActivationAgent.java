@@ -23,9 +23,6 @@ public final class ActivationAgent implements ConnectionListener {
     private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(200);
     private static final long LEADERLESS_ACTIVATION_INTERVAL_NS = SECONDS.toNanos(60);
 
-    /** Exceeds an election, so that a change of leader causes no eviction. */
-    private static final long LEADERLESS_DIAL_DELAY_NS = SECONDS.toNanos(5);
-
     private final EventLoop loop;
     private final ActivationClient client;
     private final List<String> stations;
@@ -37,8 +34,6 @@ public final class ActivationAgent implements ConnectionListener {
     private long startNs;
     private long lastAsduNs;
     private long lastLeaderlessActivationNs;
-    private boolean isDialingSuspended;
-    private long nextLeaderlessDialNs;
 
     public ActivationAgent(EventLoop loop, ActivationClient client, List<String> stations, boolean isProxied) {
         this.loop = loop;
@@ -81,29 +76,6 @@ public final class ActivationAgent implements ConnectionListener {
         loop.execute(isActive ? this::activateConnection : this::deactivateConnection);
     }
 
-    void setDialingSuspended(boolean isSuspended) {
-        loop.execute(() -> {
-            isDialingSuspended = isSuspended;
-            nextLeaderlessDialNs = loop.getMonotonicTimeNs() + LEADERLESS_DIAL_DELAY_NS;
-        });
-    }
-
-    /** Without a leader, nothing reports the failure of the active gateway, so a suspended one dials once a minute. */
-    @Override
-    public boolean tryStartDialing() {
-        if (!isDialingSuspended) {
-            return true;
-        }
-        long nowNs = loop.getMonotonicTimeNs();
-        if (!client.isLeaderless()) {
-            nextLeaderlessDialNs = nowNs + LEADERLESS_DIAL_DELAY_NS;
-        } else if (nowNs - nextLeaderlessDialNs >= 0) {
-            nextLeaderlessDialNs = nowNs + LEADERLESS_ACTIVATION_INTERVAL_NS;
-            return true;
-        }
-        return false;
-    }
-
     @Override
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
@@ -114,7 +86,6 @@ public final class ActivationAgent implements ConnectionListener {
     public void onStart() {
         startNs = loop.getMonotonicTimeNs();
         lastAsduNs = startNs;
-        isDialingSuspended = false;
         silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL_NS, this::checkSilence);
         setPhase(Phase.ACTIVE);
     }

@@ -53,11 +53,6 @@ public final class ActivationClient implements LeaderChannel.Listener {
                     status.agent().applyActivation(activation.isActive());
                 }
             }
-        } else if (message instanceof ReplicaToGateway.DialControl control) {
-            Status status = statusByStation.get(control.station());
-            if (status != null) {
-                status.agent().setDialingSuspended(control.isSuspended());
-            }
         }
     }
 

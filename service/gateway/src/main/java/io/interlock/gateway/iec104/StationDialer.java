@@ -73,10 +73,6 @@ final class StationDialer implements Cancellable {
             scheduleAttempt();
             return;
         }
-        if (!listener.tryStartDialing()) {
-            loop.schedule(MIN_DELAY_NS, this::startAttempt);
-            return;
-        }
         Attempt attempt = new Attempt();
         attempt.timeout = loop.schedule(
                 TimeUnit.SECONDS.toNanos(outstation.getLinkParameters().t0Seconds()),

@@ -113,11 +113,6 @@ public final class ScadaProxy implements ConnectionListener {
     }
 
     @Override
-    public boolean tryStartDialing() {
-        return context.activation().tryStartDialing();
-    }
-
-    @Override
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
         executedCommands = new ExecutedCommands();

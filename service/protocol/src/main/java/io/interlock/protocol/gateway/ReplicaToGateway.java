@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.KeepAliveReply.class, name = "keepAliveReply"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
-    @JsonSubTypes.Type(value = ReplicaToGateway.DialControl.class, name = "dialControl"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogConfirmation.class, name = "eventLogConfirmation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogChanges.class, name = "eventLogChanges"),
@@ -139,14 +138,6 @@ public sealed interface ReplicaToGateway {
      */
     @SinceLevel(2)
     record Activation(List<String> stations, boolean isActive) implements ReplicaToGateway {}
-
-    /**
-     * Suspends or resumes the dialing of an outstation that keeps only its newest TCP connection.
-     *
-     * @param station the first of the outstation's {@link ConnectionState#stations}
-     */
-    @SinceLevel(4)
-    record DialControl(String station, boolean isSuspended) implements ReplicaToGateway {}
 
     /**
      * The committed decision on a {@link GatewayToReplica.ProxyRequest}, or a later state of its permit.

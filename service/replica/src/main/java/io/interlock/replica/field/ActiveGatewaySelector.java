@@ -35,7 +35,6 @@ final class ActiveGatewaySelector {
 
     private final Environment environment;
     private final Map<String, Member> membersByGateway = new TreeMap<>();
-    private final SocketEvictionDetector socketEvictions = new SocketEvictionDetector();
     private List<String> stations = List.of();
     private boolean isProxied;
 
@@ -75,8 +74,6 @@ final class ActiveGatewaySelector {
         void withdrawForeignMaster(String station);
 
         void sendActivation(String gateway, String station, boolean isActive);
-
-        void sendDialControl(String gateway, String station, boolean isSuspended);
     }
 
     private record Timestamp(String gateway, long timeNs) {}
@@ -89,10 +86,6 @@ final class ActiveGatewaySelector {
 
         /** True if the gateway is about to close this connection, because a deactivation is on its way. */
         boolean isClosing;
-
-        /** Null until the gateway has been told whether to dial. */
-        @Nullable
-        Boolean isDialingSuspended;
 
         Member(String gateway, Phase phase, long startNs) {
             this.gateway = gateway;
@@ -112,9 +105,6 @@ final class ActiveGatewaySelector {
         Member member = new Member(gateway, phase, nowNs - state.timeSinceStartNs());
         Member previous = membersByGateway.put(gateway, member);
         member.isClosing = previous != null && previous.isClosing && phase.isStarted();
-        if (previous != null && previous.phase.isConnected() != phase.isConnected()) {
-            socketEvictions.recordTransition(gateway, phase.isConnected(), nowNs);
-        }
 
         if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
             countEviction(nowNs);
@@ -147,7 +137,6 @@ final class ActiveGatewaySelector {
     }
 
     private void updateSelection(boolean isUrgent, long nowNs) {
-        updateDialing(nowNs);
         if (suspectedEviction != null && nowNs - suspectedEviction.timeNs() >= SURVIVAL_PERIOD_NS) {
             countEviction(nowNs);
         }
@@ -165,34 +154,12 @@ final class ActiveGatewaySelector {
             return;
         }
         Member standby = findStandbyMember();
-        if (standby != null && (isUrgent || !isBackingOff(nowNs)) && !isAwaitingGateway(standby)) {
+        if (standby != null
+                && (isUrgent || !isBackingOff(nowNs))
+                && stations.stream().noneMatch(station -> environment.isAwaitingGateway(station, standby.gateway))) {
             pendingStart = new Timestamp(standby.gateway, nowNs);
             environment.sendActivation(standby.gateway, stations.getFirst(), true);
         }
-    }
-
-    /** A suspension outlasts the term, so dialing is resumed whether or not this leader has seen evictions. */
-    private void updateDialing(long nowNs) {
-        List<Member> connected = membersByGateway.values().stream()
-                .filter(member -> member.phase.isConnected())
-                .toList();
-        socketEvictions.recordConnectionCount(connected.size(), nowNs);
-        if (connected.size() == membersByGateway.size()) {
-            return;
-        }
-        boolean hasWorkingConnection = connected.stream().anyMatch(member -> !hasFailed(member));
-        for (Member member : membersByGateway.values()) {
-            if (!member.phase.isConnected()
-                    && !Boolean.valueOf(hasWorkingConnection).equals(member.isDialingSuspended)
-                    && (hasWorkingConnection ? socketEvictions.isConfirmed() : !isAwaitingGateway(member))) {
-                member.isDialingSuspended = hasWorkingConnection;
-                environment.sendDialControl(member.gateway, stations.getFirst(), hasWorkingConnection);
-            }
-        }
-    }
-
-    private boolean isAwaitingGateway(Member standby) {
-        return stations.stream().anyMatch(station -> environment.isAwaitingGateway(station, standby.gateway));
     }
 
     /** A stale station whose data still flows has a busy link, which a takeover would only load further, unless the delay is in the gateway's uplink. */
@@ -243,11 +210,8 @@ final class ActiveGatewaySelector {
     }
 
     private void countEviction(long nowNs) {
-        suspectedEviction = null;
-        if (socketEvictions.isSuspected()) {
-            return;
-        }
         boolean isRepeated = hasRecentEviction(nowNs);
+        suspectedEviction = null;
         lastEvictionNs = isRepeated ? null : nowNs;
         if (isRepeated && !hasForeignMaster()) {
             stations.forEach(environment::reportForeignMaster);

@@ -168,14 +168,6 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 .add(station);
     }
 
-    @Override
-    public void sendDialControl(String gateway, String station, boolean isSuspended) {
-        GatewaySession session = sessionByGateway.get(gateway);
-        if (session != null) {
-            session.sendMessage(new ReplicaToGateway.DialControl(station, isSuspended));
-        }
-    }
-
     /** Stops waiting for {@code gateway}, which was active for {@code station} in the previous term. */
     void abandonGateway(String gateway, String station) {
         abandonTimesNsByStation.put(station, loop.getMonotonicTimeNs());

@@ -23,7 +23,7 @@ final class CommandGate {
     /** Runs from the activation, so that a silent station delays few openings. It leaves time to answer within 250 ms. */
     private static final long MAX_DELAY_NS = MILLISECONDS.toNanos(150);
 
-    /** A running gateway answers the announcement of a new leader within this time. */
+    /** A running gateway answers the announcement of a new leader within this time, plus its round trip. */
     private static final long CONTACT_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
@@ -84,17 +84,20 @@ final class CommandGate {
             return;
         }
         String gateway = link.activeGateway();
-        boolean hasSession = gateway != null && sessionByGateway.containsKey(gateway);
-        boolean isUnconfirmed = hasSession && !confirmedGateways.contains(gateway);
-        if (isUnconfirmed
+        GatewaySession session = gateway == null ? null : sessionByGateway.get(gateway);
+        boolean isUnconfirmed = !confirmedGateways.contains(gateway);
+        if (session != null
+                && isUnconfirmed
                 && (announcementTimeNs == null
-                        || loop.getMonotonicTimeNs() - announcementTimeNs < CONTACT_TIMEOUT_NS)) {
+                        || loop.getMonotonicTimeNs() - announcementTimeNs
+                                < CONTACT_TIMEOUT_NS + session.getBoundedRoundTripNs())) {
             loop.schedule(CHECK_INTERVAL_NS, () -> admitAfterContact(target, admission));
             return;
         }
         // Without an alternative, a gateway that is only slow can still deliver the command.
         if (gateway != null
-                && (!hasSession || (isUnconfirmed && link.gateways().stream().anyMatch(confirmedGateways::contains)))) {
+                && (session == null
+                        || (isUnconfirmed && link.gateways().stream().anyMatch(confirmedGateways::contains)))) {
             activeGateways.abandonGateway(gateway, target.station());
             sequencer.submitTelemetry(
                     new TelemetryBatch(gateway, List.of(), List.of(), List.of(target.station()), false), () -> {});

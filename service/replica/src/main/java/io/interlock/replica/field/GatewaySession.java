@@ -144,6 +144,11 @@ final class GatewaySession {
         slowRoundTripCount = roundTripMs > SLOW_ROUND_TRIP_MS ? slowRoundTripCount + 1 : 0;
     }
 
+    /** Returns the last round trip that the gateway reported, up to that of a slow uplink, or 0 if it is unknown. */
+    long getBoundedRoundTripNs() {
+        return MILLISECONDS.toNanos(Math.clamp(lastRoundTripMs, 0, SLOW_ROUND_TRIP_MS));
+    }
+
     boolean hasSlowerUplink(GatewaySession other) {
         return slowRoundTripCount >= MIN_SLOW_ROUND_TRIPS && other.lastRoundTripMs < SLOW_ROUND_TRIP_MS / 2;
     }

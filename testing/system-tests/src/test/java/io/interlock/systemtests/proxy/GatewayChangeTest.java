@@ -51,6 +51,27 @@ class GatewayChangeTest extends AbstractProxyTest {
         assertThat(outstation.executeCount).isOne();
     }
 
+    @Test
+    void newLeaderWaitsForTheRoundTripOfADistantGateway() throws IOException {
+        startGateways("'singleActiveConnection': true");
+        String active = getLink().activeGateway();
+        world.setRouteDelay((from, to) ->
+                (from.equals(active) && to.matches("r[1-3]")) || (to.equals(active) && from.matches("r[1-3]"))
+                        ? MILLISECONDS.toNanos(250)
+                        : 0);
+        for (int round = 0; round < 5; round++) {
+            runForMs(5_100);
+            long term = getState().getTerm();
+            var leader = group.getLeader();
+            leader.cutPower();
+            group.waitUntil("a new term", () -> getState().getTerm() > term);
+            submitRequest("alice", new Request.Command("open" + round, "SPARE", Action.OPEN, false, null, true));
+            leader.start();
+        }
+
+        assertThat(outstation.starts).containsExactly(active);
+    }
+
     /** The replies of a station that was silent reach the standby, which has sent STARTDT, before the active gateway. */
     @ParameterizedTest
     @ValueSource(ints = {20, 300})

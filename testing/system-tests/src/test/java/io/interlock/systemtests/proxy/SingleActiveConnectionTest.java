@@ -85,6 +85,16 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
     }
 
     @Test
+    void masterThatEvictsEachConnectionAtOnceRaisesTheAlarm() {
+        for (int eviction = 0; eviction < 100 && findAlarm() == null; eviction++) {
+            outstation.active.connection.close("another master has started");
+            runForMs(300);
+        }
+
+        assertThat(findAlarm()).isNotNull();
+    }
+
+    @Test
     void failureOfAGatewayDuringTheAlarmStartsNoBackoff() {
         evictTwice();
         runForMs(10_000);
