@@ -19,7 +19,9 @@ The false positive did not recur in that run, so only the scripted test covers i
 
 **`OPENING_EXCEPTION` under overload.** `FaultRunTest` failed once at a load average of 108 on 32 cores. A station had moved to the other gateway without an injected fault. The old one
 closed the SCADA's connection, and three of its selects were refused as `UNDELIVERABLE` 1 s later, when the station was fresh again. That is right, because a disconnection cancels a selection.
-The check knew handovers only after a fault. It now also accepts such a refusal if the SCADA was disconnected before any confirmation, and the samples show a change of that station's gateway within 5 s.
+It failed again at a load of 89: a recovery took 7.8 s and ended in a handover, and one select through the old gateway was refused. The check knew handovers only within 5 s of a fault, which made it a timed test.
+It now also accepts such a refusal if the samples show a change of that station's gateway within 5 s, and either the station was late before, or the SCADA was disconnected before any confirmation.
+Both records then pass that row.
 
 **Unchanged.**
 

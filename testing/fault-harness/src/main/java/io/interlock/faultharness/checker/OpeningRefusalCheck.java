@@ -76,7 +76,7 @@ final class OpeningRefusalCheck {
             case "UNDELIVERABLE" ->
                 !isFresh(refusal)
                         || mayComeFromReplacedGateway(refusal)
-                        || wasDisconnectedByHandover(refusal)
+                        || coincidesWithHandover(refusal)
                         || mayHaveMissedDeadline(refusal);
             case "ADDRESS_UNVERIFIED" ->
                 dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
@@ -121,17 +121,21 @@ final class OpeningRefusalCheck {
                         .hasNewConnection(refusal.decision().device().station(), startNs, refusal.latestNs()));
     }
 
-    /** Overload too can move a station to the other gateway. The SCADA then loses its connection, and never sees the refusal. */
-    private boolean wasDisconnectedByHandover(TimedDecision refusal) {
-        return run.clients()
-                .findScadaCommand(refusal.decision())
-                .filter(command -> !command.hasPositiveConfirmation() && !command.hasNegativeConfirmation())
-                .filter(command -> run.service()
-                        .hasGatewayChange(
-                                refusal.decision().device().station(),
-                                command.sendNs() - RECOVERY_NS,
-                                command.receiveNs() + RECOVERY_NS))
-                .isPresent();
+    /**
+     * Overload or a slow recovery also moves a station to the other gateway. The samples must show that change, and either its
+     * cause, a late station, or the SCADA must have lost its connection before it saw the refusal.
+     */
+    private boolean coincidesWithHandover(TimedDecision refusal) {
+        ScadaCommand command =
+                run.clients().findScadaCommand(refusal.decision()).orElse(null);
+        if (command == null || refusal.decision().citesDeliveryDeadline()) {
+            return false;
+        }
+        String station = refusal.decision().device().station();
+        long startNs = command.sendNs() - RECOVERY_NS;
+        boolean wasDisconnected = !command.hasPositiveConfirmation() && !command.hasNegativeConfirmation();
+        return run.service().hasGatewayChange(station, startNs, command.receiveNs() + RECOVERY_NS)
+                && (wasDisconnected || run.service().hasLateSample(station, startNs, command.sendNs()));
     }
 
     /**

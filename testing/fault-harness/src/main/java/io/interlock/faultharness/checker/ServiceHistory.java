@@ -105,6 +105,11 @@ final class ServiceHistory {
                         change.station().equals(station) && startNs <= change.sendNs() && change.sendNs() <= endNs);
     }
 
+    boolean hasLateSample(String station, long startNs, long endNs) {
+        return samplesBySendTime.subMap(startNs, endNs).values().stream()
+                .anyMatch(sample -> sample.lateStations().contains(station));
+    }
+
     List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {
         return faults.stream()
                 .filter(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs())

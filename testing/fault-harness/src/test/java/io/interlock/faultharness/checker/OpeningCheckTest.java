@@ -109,14 +109,18 @@ class OpeningCheckTest {
 
     @ParameterizedTest
     @CsvSource({
-        "DISCONNECTED, A, 6,",
-        "DISCONNECTED, A, 2, OPENING_EXCEPTION",
-        "DISCONNECTED, B, 6, OPENING_EXCEPTION",
-        "NEGATIVE, A, 6, OPENING_EXCEPTION"
+        "DISCONNECTED, B, A, 6,",
+        "DISCONNECTED, B, A, 2, OPENING_EXCEPTION",
+        "DISCONNECTED, B, B, 6, OPENING_EXCEPTION",
+        "NEGATIVE, B, A, 6, OPENING_EXCEPTION",
+        "NEGATIVE, A, A, 6,",
+        "NEGATIVE, A, B, 6, OPENING_EXCEPTION"
     })
-    void acceptsARefusalWithoutAFaultOnlyIfAHandoverDisconnectedTheScada(
-            String confirmation, String station, double changeTime, Promise expected) throws IOException {
+    void acceptsARefusalWithoutAFaultOnlyAtARecordedHandover(
+            String confirmation, String lateStation, String station, double changeTime, Promise expected)
+            throws IOException {
         run.sampleLinksAround(8, "B");
+        run.sampleLinksAround(5, lateStation);
         run.addObservation(new RecordedObservation.GatewayChange(station, ScriptedRecord.toNanos(changeTime)));
         refuseScadaOpening(7.9, "takeover", confirmation);
         run.assertViolation(directory, expected);
