@@ -12,9 +12,9 @@ command then waits up to 150 ms for the takeover, and is otherwise `UNDELIVERABL
 
 **First attempt.** It covered only openings, and only a gateway without a session. A host that loses power leaves its session open.
 
-**Second attempt.** It waited a fixed 200 ms. The model-run test of the change showed that a healthy gateway with a round trip of 300 ms then
+**Second attempt (field-53).** It waited a fixed 200 ms. The model-run test of the change showed that a healthy gateway with a round trip of 300 ms then
 lost its station, and a permit, in 4 of 6 leader changes. `GatewayChangeTest.newLeaderWaitsForTheRoundTripOfADistantGateway` shows that.
-A 3.1.0 gateway reports no round trip, and still gets 200 ms.
+A 3.1.0 gateway reports no round trip, and still gets 200 ms. `new_leader_abandons_distant_gateway.py` now holds (0 of 6).
 
 **Cost.** Those waits, only in a new term. A gateway that is merely slow loses a commanded station to the other one.
 

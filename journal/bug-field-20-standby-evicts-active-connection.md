@@ -9,10 +9,12 @@
 **Failed attempt.** The leader counted how often one gateway lost its connection within 500 ms of the other's connecting. After three times it
 suspended the standby's dialing. The script and its control held, but the model-run test of the change found three faults, so it was undone:
 
-- field-52: a foreign master that reconnects within 0.5 s caused the same pattern at an ordinary RTU. It was evicted 60 to 96 times in 40 s, without `FOREIGN_MASTER`.
-- A 3.1.0 leader never ended a suspension, so the station stayed unreachable after the active gateway died.
-- An active gateway that was cut off from the replicas still evicted its successor.
+- field-50: a foreign master that reconnects within 0.5 s caused the same pattern at an ordinary RTU. It was evicted 60 to 96 times in 40 s, without `FOREIGN_MASTER`.
+- field-52: a 3.1.0 leader never ended a suspension, so the station stayed unreachable after the active gateway died.
+- field-51: an active gateway that was cut off from the replicas still evicted its successor.
 
 Timing alone does not tell the two kinds of eviction apart.
 
-**Tests.** `standby_evicts_active_connection.py` is the expected failure. `SingleActiveConnectionTest.masterThatEvictsEachConnectionAtOnceRaisesTheAlarm` covers the fast foreign master.
+**Tests.** `standby_evicts_active_connection.py` is the expected failure. `SingleActiveConnectionTest.masterThatEvictsEachConnectionAtOnceRaisesTheAlarm` failed with the attempt.
+
+**Rerun.** Without the attempt, `foreign_master_is_not_detected.py` held at 0.2 s and 0.5 s. The suspension of field-52 no longer exists, and field-51 is part of this bug again.
