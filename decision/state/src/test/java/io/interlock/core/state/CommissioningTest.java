@@ -272,6 +272,46 @@ class CommissioningTest {
         assertThat(listVerifiedPoints().contains("spare")).isEqualTo(isVerified);
     }
 
+    /** Without a reading between the execute and the reclose, the reclose may have come first. */
+    @ParameterizedTest
+    @CsvSource({"3000, UNCOMMANDED", "0, RELAYED_COMMAND"})
+    void openingOfAnOpenBreakerDoesNotVerifyItAfterAReclose(long recloseDelayMs, Movement.Cause expectedCause) {
+        declareSetup("g1", true, true);
+        interlock.changePoint("spare", PointValue.OPEN);
+        relayOpening("spare");
+        interlock.advanceTime(recloseDelayMs);
+        interlock.changePoint("spare", PointValue.CLOSED);
+        interlock.advanceTime(1_000);
+
+        interlock.changePoint("spare", PointValue.OPEN);
+
+        InterlockState state = interlock.getState();
+        assertThat(state.findLastMovement(state.getModel().getPoints().requireIndex("spare"))
+                        .cause())
+                .isEqualTo(expectedCause);
+        assertThat(listVerifiedPoints()).doesNotContain("spare");
+        assertThat(state.findAlarm(AlarmCode.REPEATED_TRIP, STATION) != null)
+                .isEqualTo(expectedCause == Movement.Cause.UNCOMMANDED);
+    }
+
+    @Test
+    void openingThatFollowsARelayedCloseSurvivesItsArrival() {
+        declareSetup("g1", true, true);
+        interlock.changePoint("spare", PointValue.OPEN);
+        interlock
+                .getDecider()
+                .decideReport(
+                        new EntryContent.Relay("g1", new RelayedCommand(STATION, "spare", Action.CLOSE, false, null)));
+        relayOpening("spare");
+        interlock.advanceTime(3_000);
+
+        interlock.changePoint("spare", PointValue.CLOSED);
+        interlock.changePoint("spare", PointValue.OPEN);
+
+        assertThat(interlock.getState().findAlarm(AlarmCode.REPEATED_TRIP, STATION))
+                .isNull();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, true, DISPATCHED", "true, false, REFUSED"})
     void activeGatewayDecidesOnShadowModeWhileTheGatewaysDisagree(

@@ -194,6 +194,11 @@ final class AddressMonitor {
             if (isFirstArrival && !causes.isEmpty()) {
                 return Movement.Cause.RELAYED_COMMAND;
             }
+        } else if (tracksResponses()) {
+            storeCommands(
+                    definition.station(),
+                    RelayedExecutes.applyUncommandedArrival(
+                            getCommands(definition.station()), definition.id(), earliestDepartureMs));
         } else if (!commands.isEmpty()
                 && settledDevices.add(definition.id())
                 && commands.getFirst().relayed()) {

@@ -59,6 +59,25 @@ final class RelayedExecutes {
         return result;
     }
 
+    /**
+     * Applies a movement of {@code device} that no command explains. A relayed execute that was accepted while the switch was still
+     * in its target position, at {@code earliestDepartureMs}, had no effect. Any other may have had none, and cannot verify.
+     */
+    static List<AwaitedCommand> applyUncommandedArrival(
+            List<AwaitedCommand> commands, String device, long earliestDepartureMs) {
+        List<AwaitedCommand> result = new ArrayList<>();
+        for (AwaitedCommand command : commands) {
+            if (!command.relayed() || !command.device().equals(device)) {
+                result.add(command);
+            } else if (command.awaitsConfirmation()
+                    || command.isReportedLate()
+                    || earliestDepartureMs <= CommandWindows.getStartMs(command)) {
+                result.add(command.withoutVerification());
+            }
+        }
+        return result;
+    }
+
     private static int findLastIndex(List<AwaitedCommand> commands, RelayedCommand report, boolean awaitsConfirmation) {
         for (int index = commands.size() - 1; index >= 0; index--) {
             AwaitedCommand command = commands.get(index);
