@@ -24,7 +24,7 @@ an inherited status value after 10 s.
 ## Cost
 
 - Four message types at format level 4. Below it, or with a gateway of 3.1.0, a change of gateway still loses the events.
-- An RTU can send only k frames for each round trip to the leader, and waits up to 500 ms in a failover.
+- An RTU waits up to 500 ms in a failover. Beyond k frames for each round trip to the leader, [freshness has priority](bug-proxy-70-replication-throttles-events.md).
 - In one run each of `bench --scada-proxy` on 4 cores, with 140 stations and 50,000 updates a second, the leader used 0.86 cores instead of
   0.76 (a99712af), and the gateways 0.85 instead of 0.66. The p50 was 11.3 ms instead of 11.5, and the p99 35 ms instead of 28. The builds
   differ in other fixes too. It was not measured at 420 stations, or with an absent SCADA.

@@ -54,10 +54,6 @@ final class DataTransfer {
     private final Map<InterrogationKey, Integer> openInterrogationCounts = new LinkedHashMap<>();
 
     private @Nullable Asdu waitingInterrogation;
-
-    /** True while another master waits for the response to the deactivation of its running interrogation. */
-    private boolean isDeactivating;
-
     private long lastReplyActivityNs;
     private boolean hasRelayedInterrogation;
     private long relayedSendTimeNs;
@@ -157,6 +153,18 @@ final class DataTransfer {
                 || pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
     }
 
+    /** Returns the send time of the oldest outstanding poll. A select defers polls, and counts from the last answered one. */
+    @Nullable
+    Long findOldestRequestTimeNs() {
+        Long oldestNs = commands.isSelectOutstanding() ? latestAnsweredSendTimeNs : null;
+        for (Poller poller : pollQueue) {
+            if (poller.isOutstanding() && (oldestNs == null || poller.getSendTimeNs() - oldestNs < 0)) {
+                oldestNs = poller.getSendTimeNs();
+            }
+        }
+        return oldestNs;
+    }
+
     boolean isAwaitingBroadcastReply() {
         return pollersByCommonAddress.values().stream().anyMatch(Poller::isAwaitingBroadcastReply);
     }
@@ -178,10 +186,6 @@ final class DataTransfer {
         for (Poller poller : target == null ? pollersByCommonAddress.values() : List.of(target)) {
             poller.recordRelayedRead(request.objects().getFirst().address());
         }
-    }
-
-    void recordRelayedDeactivation() {
-        isDeactivating = true;
     }
 
     /** Call it after each command, frame and timer. */
@@ -251,16 +255,7 @@ final class DataTransfer {
 
     /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
     private boolean acceptInterrogationResponse(Asdu response, long nowNs) {
-        if (isDeactivating && Cause.answersDeactivation(response.cause())) {
-            isDeactivating = false;
-            if (response.isRejection()) {
-                // The interrogation continues.
-                return false;
-            }
-        }
-        boolean isLast = response.isRejection()
-                || response.cause() == Cause.ACTIVATION_TERMINATION
-                || response.cause() == Cause.DEACTIVATION_CONFIRMATION;
+        boolean isLast = response.isRejection() || response.cause() == Cause.ACTIVATION_TERMINATION;
         // Nothing marks the last common address that answers a broadcast. A first poll must wait for all of them.
         boolean endsBroadcast =
                 relayedInterrogation != null && relayedInterrogation.isBroadcast() && !pollersByCommonAddress.isEmpty();

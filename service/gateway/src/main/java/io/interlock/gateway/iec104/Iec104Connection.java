@@ -44,6 +44,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final DataTransfer transfer;
     private final EventAcknowledger acknowledger;
     private final IdleDetector idleDetector;
+    private final BacklogDetector backlogDetector;
 
     /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
     private ClusterView cluster;
@@ -69,6 +70,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
         transfer = new DataTransfer(this, driver, loop, this::toStationClockMs);
         idleDetector = new IdleDetector(clockOriginNs);
+        backlogDetector = new BacklogDetector(clockOriginNs);
         acknowledger = new EventAcknowledger(
                 link,
                 monitors,
@@ -186,7 +188,12 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void limitAcknowledgement(long frameCount) {
-        acknowledger.setListenerLimit(frameCount);
+        boolean hasBacklog = backlogDetector.checkBacklog(
+                link.getReceivedCount() - frameCount
+                        >= outstation.getLinkParameters().w(),
+                transfer.findOldestRequestTimeNs(),
+                loop.getMonotonicTimeNs());
+        acknowledger.setListenerLimit(hasBacklog ? Long.MAX_VALUE : frameCount);
     }
 
     @Override
@@ -195,8 +202,6 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
             Asdu request = AsduCodec.decodeAsdu(asdu);
             if (request != null && request.type() == AsduType.C_RD_NA_1) {
                 transfer.recordRelayedRead(request);
-            } else if (request != null && request.type() == AsduType.C_IC_NA_1) {
-                transfer.recordRelayedDeactivation();
             }
             link.sendAsdu(asdu, loop.getMonotonicTimeNs());
         });

@@ -193,7 +193,7 @@ final class Poller {
         schedule.requestEarlyPoll();
     }
 
-    /** Returns false if {@code request} of another master does not cover the polled points. Some stations answer a deactivation like an activation. */
+    /** Returns false if {@code request} of another master does not cover the polled points. */
     boolean tryReplaceNextPoll(Asdu request) {
         int requestedQualifier = request.objects().getFirst().value();
         if (request.isTest()
@@ -210,14 +210,6 @@ final class Poller {
     boolean acceptInterrogationResponse(Asdu response, long nowNs) {
         int responseQualifier = response.objects().getFirst().value();
         boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
-        if (responseQualifier == qualifier && response.cause() == Cause.DEACTIVATION_CONFIRMATION && isRelaying()) {
-            // As after a rejection, a termination without data belongs to this request.
-            phase = Phase.IDLE;
-            rejection = "was deactivated by the SCADA";
-            earlyValues.clear();
-            schedule.recordBusyRejection(nowNs);
-            return false;
-        }
         if (responseQualifier != qualifier || response.cause() == Cause.DEACTIVATION_CONFIRMATION) {
             return isTermination && isOwnReplyCause(responseQualifier);
         }

@@ -12,6 +12,7 @@ final class EventBuffer {
     static final int CAPACITY = EventLog.CAPACITY;
 
     private final Deque<Entry> entries = new ArrayDeque<>();
+    private final Runnable acknowledgementListener;
     private int objectCount;
     private long lastSequence;
 
@@ -30,6 +31,10 @@ final class EventBuffer {
         int countObjects() {
             return Math.max(1, asdu.getObjectCount());
         }
+    }
+
+    EventBuffer(Runnable acknowledgementListener) {
+        this.acknowledgementListener = acknowledgementListener;
     }
 
     /** Returns the number of old objects that were dropped for {@code entry}. */
@@ -62,6 +67,11 @@ final class EventBuffer {
         return lastSequence;
     }
 
+    /** Returns the sequence number of the last event that has left the buffer. */
+    long getRemovedSequence() {
+        return lastSequence - entries.size();
+    }
+
     /** Returns the encoded events whose sequence number exceeds {@code sequence}. */
     List<byte[]> listAsdusAfter(long sequence) {
         return entries.reversed().stream()
@@ -71,8 +81,13 @@ final class EventBuffer {
                 .reversed();
     }
 
-    /** Removes the entries up to and including {@code sequence}. */
-    void removeEntries(long sequence) {
+    /** Removes the entries up to and including {@code sequence}, which the SCADA has acknowledged. */
+    void acknowledgeEntries(long sequence) {
+        removeEntries(sequence);
+        acknowledgementListener.run();
+    }
+
+    private void removeEntries(long sequence) {
         while (!entries.isEmpty() && entries.getFirst().sequence() <= sequence) {
             objectCount -= entries.removeFirst().countObjects();
         }

@@ -1,5 +1,6 @@
 package io.interlock.gateway.proxy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.gateway.uplink.LeaderChannel;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,6 +32,14 @@ public final class EventLogClient implements LeaderChannel.Listener {
     /** Two gateways that start without a leader choose different generations, except with a probability of 1 in this. */
     private static final int MAX_GENERATION_STEP = 1 << 20;
 
+    /** While a report is unconfirmed, the updates of this interval share the next one. */
+    private static final long BATCH_DELAY_NS = MILLISECONDS.toNanos(2);
+
+    /** Beyond either limit a report waits for a confirmation, so that event logs do not delay telemetry and commands. */
+    private static final int MAX_UNCONFIRMED_REPORTS = 256;
+
+    private static final long MAX_UNCONFIRMED_BYTES = 256 << 10;
+
     private final LeaderChannel leader;
     private final RandomGenerator random;
     private final Map<String, EventLog> logsByStation = new HashMap<>();
@@ -37,13 +47,16 @@ public final class EventLogClient implements LeaderChannel.Listener {
     private final Map<String, Consumer<EventLogUpdate>> claimListenersByStation = new LinkedHashMap<>();
     private final Set<String> unsentClaims = new LinkedHashSet<>();
     private final Map<String, Consumer<Boolean>> unsentListenersByStation = new LinkedHashMap<>();
-    private final Map<String, Consumer<Boolean>> sentListenersByStation = new LinkedHashMap<>();
+    private final SequencedMap<Long, SentReport> unconfirmedReportsById = new LinkedHashMap<>();
     private EventLogSender sender = new EventLogSender();
     private long lastReportId;
-    private boolean isAwaitingConfirmation = true;
+    private boolean isSubscribed;
+    private boolean isBatchScheduled;
 
     /** False until a leader confirms a report, which none does below format level 4. */
     private volatile boolean isSupported;
+
+    private record SentReport(Map<String, Consumer<Boolean>> listenersByStation, long byteCount) {}
 
     public EventLogClient(LeaderChannel leader, RandomGenerator random) {
         this.leader = leader;
@@ -63,7 +76,7 @@ public final class EventLogClient implements LeaderChannel.Listener {
                 return;
             }
             unsentClaims.add(station);
-            sendReport(false);
+            scheduleReport();
             leader.getLoop().schedule(CLAIM_TIMEOUT_NS, () -> {
                 if (listener.equals(claimListenersByStation.get(station))) {
                     finishClaim(station);
@@ -89,7 +102,7 @@ public final class EventLogClient implements LeaderChannel.Listener {
             ownStations.add(station);
             sender.markChanged(station);
             unsentListenersByStation.put(station, listener);
-            sendReport(false);
+            scheduleReport();
         });
     }
 
@@ -108,22 +121,27 @@ public final class EventLogClient implements LeaderChannel.Listener {
         sender = new EventLogSender();
         ownStations.forEach(sender::markChanged);
         unsentClaims.addAll(claimListenersByStation.keySet());
-        sentListenersByStation.forEach(unsentListenersByStation::putIfAbsent);
-        sentListenersByStation.clear();
-        isAwaitingConfirmation = false;
+        unconfirmedReportsById
+                .reversed()
+                .values()
+                .forEach(report -> report.listenersByStation().forEach(unsentListenersByStation::putIfAbsent));
+        unconfirmedReportsById.clear();
+        isSubscribed = true;
         sendReport(true);
     }
 
     @Override
     public void onMessage(ReplicaToGateway message) {
-        if (message instanceof ReplicaToGateway.EventLogConfirmation confirmation
-                && confirmation.reportId() == lastReportId) {
+        if (message instanceof ReplicaToGateway.EventLogConfirmation confirmation) {
+            SentReport report = unconfirmedReportsById.remove(confirmation.reportId());
+            if (report == null) {
+                return;
+            }
             isSupported = true;
-            isAwaitingConfirmation = false;
-            sentListenersByStation.forEach((station, listener) ->
-                    listener.accept(!confirmation.rejectedStations().contains(station)));
-            sentListenersByStation.clear();
-            sendReport(false);
+            report.listenersByStation()
+                    .forEach((station, listener) ->
+                            listener.accept(!confirmation.rejectedStations().contains(station)));
+            scheduleReport();
         } else if (message instanceof ReplicaToGateway.EventLogChanges changes) {
             changes.updates().forEach(this::applyCopyUpdate);
             changes.grantedStations().forEach(this::finishClaim);
@@ -164,22 +182,44 @@ public final class EventLogClient implements LeaderChannel.Listener {
                 log.createUpdate(0).withGeneration(log.getGeneration() + random.nextInt(2, MAX_GENERATION_STEP)));
     }
 
+    private void scheduleReport() {
+        if (unconfirmedReportsById.isEmpty()) {
+            sendReport(false);
+        } else if (isSupported && !isBatchScheduled) {
+            isBatchScheduled = true;
+            leader.getLoop().schedule(BATCH_DELAY_NS, () -> {
+                isBatchScheduled = false;
+                sendReport(false);
+            });
+        }
+    }
+
     private void sendReport(boolean isSubscription) {
-        if (isAwaitingConfirmation) {
+        if (!isSubscribed
+                || unconfirmedReportsById.size() >= MAX_UNCONFIRMED_REPORTS
+                || unconfirmedReportsById.values().stream()
+                                .mapToLong(SentReport::byteCount)
+                                .sum()
+                        >= MAX_UNCONFIRMED_BYTES) {
             return;
         }
         List<EventLogUpdate> updates = sender.pollUpdates(this::getLog);
         if (updates.isEmpty() && unsentClaims.isEmpty() && !isSubscription) {
             return;
         }
+        Map<String, Consumer<Boolean>> listenersByStation = new LinkedHashMap<>();
         for (EventLogUpdate update : updates) {
             Consumer<Boolean> listener = unsentListenersByStation.remove(update.station());
             if (listener != null) {
-                sentListenersByStation.put(update.station(), listener);
+                listenersByStation.put(update.station(), listener);
             }
         }
-        isAwaitingConfirmation = true;
-        leader.sendToLeader(new GatewayToReplica.EventLogReport(++lastReportId, List.copyOf(unsentClaims), updates));
+        unconfirmedReportsById.put(
+                ++lastReportId,
+                new SentReport(
+                        listenersByStation,
+                        updates.stream().mapToLong(EventLogUpdate::countBytes).sum()));
+        leader.sendToLeader(new GatewayToReplica.EventLogReport(lastReportId, List.copyOf(unsentClaims), updates));
         unsentClaims.clear();
     }
 

@@ -6,19 +6,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.protocol.gateway.EventLogUpdate;
 import io.interlock.transport.Cancellable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates one {@link EventBuffer} during one connection to the outstation, starting with the events that earlier connections
- * of any gateway have left. The outstation's frames stay unacknowledged until the leader has their events.
+ * of any gateway have left. The outstation's frames stay unacknowledged until the leader has their events, or the
+ * SCADA their measurements. Any other event always waits for the leader, whose log may hold an earlier value of its point.
  */
 final class EventReplicator {
     static final long NO_FRAME = Long.MAX_VALUE;
 
     private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    /** While an update is unconfirmed, the events of this interval share the next one. */
+    private static final long BATCH_DELAY_NS = MILLISECONDS.toNanos(2);
 
     /** Exceeds a leader failover. A longer wait would stop the polls' replies until the station is stale. */
     private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(500);
@@ -30,18 +37,26 @@ final class EventReplicator {
     private final String station;
     private final StationChannel channel;
     private final Runnable limitListener;
-    private final EventBuffer buffer = new EventBuffer();
+    private final EventBuffer buffer;
+    private final Deque<WithheldFrame> withheldFrames = new ArrayDeque<>();
+    private final Deque<Submission> unconfirmedSubmissions = new ArrayDeque<>();
     private Cancellable timer = () -> {};
     private Phase phase = Phase.STANDBY;
     private long phaseStartNs;
     private long generation;
     private boolean hasInheritedBroadcastFailure;
     private boolean hasSubmittedSinceTimer;
-    private long firstUnsubmittedFrameIndex = NO_FRAME;
-    private long firstUnconfirmedFrameIndex = NO_FRAME;
+    private boolean hasUnsubmittedEvents;
+    private boolean isBatchScheduled;
 
     /** The last update of this generation. */
     private @Nullable EventLogUpdate submitted;
+
+    /** The SCADA's acknowledgement of the event with {@code releasingSequence} releases the frame. */
+    private record WithheldFrame(long index, long releasingSequence) {}
+
+    /** An update that covers the events in the outstation's first {@code frameCount} frames. */
+    private record Submission(long frameCount, long timeNs) {}
 
     private enum Phase {
         STANDBY,
@@ -59,6 +74,11 @@ final class EventReplicator {
         this.station = station;
         this.channel = channel;
         this.limitListener = limitListener;
+        buffer = new EventBuffer(() -> {
+            if (phase != Phase.CLOSED) {
+                limitListener.run();
+            }
+        });
     }
 
     EventBuffer getBuffer() {
@@ -77,10 +97,21 @@ final class EventReplicator {
 
     /** Returns the index of the first frame that must not be acknowledged yet, or {@link #NO_FRAME}. */
     long getAcknowledgementLimit() {
-        boolean isOverdue = phase != Phase.IDLE && getPhaseDurationNs() > CONFIRMATION_TIMEOUT_NS;
-        return isOverdue || !proxy.eventLogs().canReplicate()
+        releaseFrames(frame -> frame.releasingSequence() <= buffer.getRemovedSequence());
+        return withheldFrames.isEmpty() || !isWithholding()
                 ? NO_FRAME
-                : Math.min(firstUnsubmittedFrameIndex, firstUnconfirmedFrameIndex);
+                : withheldFrames.getFirst().index();
+    }
+
+    private boolean isWithholding() {
+        return proxy.eventLogs().canReplicate()
+                && (phase == Phase.IDLE || getPhaseDurationNs() <= CONFIRMATION_TIMEOUT_NS);
+    }
+
+    private void releaseFrames(Predicate<WithheldFrame> isReleased) {
+        while (!withheldFrames.isEmpty() && isReleased.test(withheldFrames.getFirst())) {
+            withheldFrames.removeFirst();
+        }
     }
 
     /** Call it when the outstation has confirmed STARTDT. {@code links} are those that read the buffer. */
@@ -101,17 +132,37 @@ final class EventReplicator {
     EventBuffer.Entry addEvent(RawAsdu asdu) {
         EventBuffer.Entry entry = new EventBuffer.Entry(asdu, buffer.getLastSequence() + 1);
         proxy.metrics().droppedEvents().increment(buffer.addEntry(entry));
-        firstUnsubmittedFrameIndex = Math.min(firstUnsubmittedFrameIndex, channel.getReceivedCount() - 1);
+        hasUnsubmittedEvents = true;
+        if (isWithholding()) {
+            // The end of a claim renumbers the events.
+            boolean isReleasable = phase != Phase.CLAIMING && new ProcessValues(asdu).isMeasurement();
+            withheldFrames.add(new WithheldFrame(
+                    channel.getReceivedCount() - 1, isReleasable ? entry.sequence() : Long.MAX_VALUE));
+        }
         return entry;
     }
 
     /** Call it after each frame. A steady flow of events is submitted by the timer, unless the outstation waits. */
     void submitIfDue() {
-        if (phase == Phase.IDLE
-                && firstUnsubmittedFrameIndex != NO_FRAME
-                && (!hasSubmittedSinceTimer || channel.isBlockingStation())) {
-            submitChanges();
+        if (!hasUnsubmittedEvents) {
+            return;
         }
+        if (phase == Phase.IDLE && (!hasSubmittedSinceTimer || channel.isBlockingStation())) {
+            submitChanges();
+        } else if (!isBatchScheduled && canSubmitAhead()) {
+            isBatchScheduled = true;
+            proxy.loop().schedule(BATCH_DELAY_NS, () -> {
+                isBatchScheduled = false;
+                if (hasUnsubmittedEvents && canSubmitAhead()) {
+                    submitChanges();
+                }
+            });
+        }
+    }
+
+    /** Waiting for the confirmation of the previous update would withhold a frame for two round trips. */
+    private boolean canSubmitAhead() {
+        return phase == Phase.AWAITING_CONFIRMATION && isWithholding() && channel.isBlockingStation();
     }
 
     /** Leaves the buffered events to the next connection. */
@@ -152,37 +203,55 @@ final class EventReplicator {
     private void submitChanges() {
         EventLogUpdate update = createUpdate();
         // The log stays empty if the SCADA has already acknowledged the new events.
-        boolean isUnchanged = submitted != null
+        boolean isUnchanged = phase == Phase.IDLE
+                && submitted != null
                 && submitted.hasBroadcastFailed() == update.hasBroadcastFailed()
                 && update.asdus().isEmpty()
                 && (submitted.removedSequence() == submitted.lastSequence()
                         || submitted.removedSequence() == update.removedSequence());
-        if (!isUnchanged) {
-            submitted = update;
-            firstUnconfirmedFrameIndex = Math.min(firstUnconfirmedFrameIndex, firstUnsubmittedFrameIndex);
-            hasSubmittedSinceTimer = true;
-            setPhase(Phase.AWAITING_CONFIRMATION);
-            proxy.eventLogs().submitUpdate(update, isStored -> proxy.loop().execute(() -> handleResult(isStored)));
+        hasUnsubmittedEvents = false;
+        if (isUnchanged) {
+            withheldFrames.clear();
+            return;
         }
-        firstUnsubmittedFrameIndex = NO_FRAME;
+        submitted = update;
+        hasSubmittedSinceTimer = true;
+        if (unconfirmedSubmissions.isEmpty()) {
+            setPhase(Phase.AWAITING_CONFIRMATION);
+        }
+        Submission submission =
+                new Submission(channel.getReceivedCount(), proxy.loop().getMonotonicTimeNs());
+        unconfirmedSubmissions.add(submission);
+        proxy.eventLogs()
+                .submitUpdate(update, isStored -> proxy.loop().execute(() -> handleResult(submission, isStored)));
     }
 
-    private void handleResult(boolean isStored) {
-        if (phase == Phase.AWAITING_CONFIRMATION && isStored) {
-            firstUnconfirmedFrameIndex = NO_FRAME;
-            setPhase(Phase.IDLE);
-            limitListener.run();
-            submitIfDue();
-        } else if (phase == Phase.AWAITING_CONFIRMATION) {
-            setPhase(Phase.REJECTED);
+    /** The result of {@code submission} also stands for all earlier ones. */
+    private void handleResult(Submission submission, boolean isStored) {
+        if (phase != Phase.AWAITING_CONFIRMATION || !unconfirmedSubmissions.contains(submission)) {
+            return;
         }
+        if (!isStored) {
+            unconfirmedSubmissions.clear();
+            setPhase(Phase.REJECTED);
+            return;
+        }
+        unconfirmedSubmissions.removeIf(other -> other.frameCount() <= submission.frameCount());
+        releaseFrames(frame -> frame.index() < submission.frameCount());
+        if (unconfirmedSubmissions.isEmpty()) {
+            setPhase(Phase.IDLE);
+        } else {
+            phaseStartNs = unconfirmedSubmissions.getFirst().timeNs();
+        }
+        submitIfDue();
+        limitListener.run();
     }
 
     private EventLogUpdate createUpdate() {
         return new EventLogUpdate(
                 station,
                 generation,
-                buffer.getLastSequence() - buffer.getEntries().size(),
+                buffer.getRemovedSequence(),
                 buffer.getLastSequence(),
                 buffer.listAsdusAfter(submitted == null ? 0 : submitted.lastSequence()),
                 channel.isAwaitingBroadcastReply());

@@ -19,9 +19,6 @@ final class InterrogationRoutes {
     /** The latest interrogation, until it ends. */
     private @Nullable Route current;
 
-    /** The link that waits for the response to a deactivation. That can follow the termination of its interrogation. */
-    private @Nullable ScadaLink deactivatingLink;
-
     /** The interrogation to which a response belongs. */
     enum Match {
         NONE,
@@ -35,7 +32,6 @@ final class InterrogationRoutes {
         final BitSet confirmedAddresses = new BitSet();
         final BitSet endedAddresses = new BitSet();
         long lastResponseMs;
-        boolean isDeactivating;
 
         /** Null once the link has stopped. */
         @Nullable
@@ -66,27 +62,7 @@ final class InterrogationRoutes {
     }
 
     void removeLink(ScadaLink link) {
-        deactivatingLink = link.equals(deactivatingLink) ? null : deactivatingLink;
         routes.stream().filter(route -> link.equals(route.link)).forEach(route -> route.link = null);
-    }
-
-    /** Returns true if {@code deactivation} names an interrogation of {@code link} that has not ended. */
-    boolean isRunning(ScadaLink link, RawAsdu deactivation) {
-        return !listDeactivatedRoutes(link, deactivation).isEmpty();
-    }
-
-    void recordDeactivation(ScadaLink link, RawAsdu deactivation) {
-        listDeactivatedRoutes(link, deactivation).forEach(route -> route.isDeactivating = true);
-        deactivatingLink = link;
-    }
-
-    private List<Route> listDeactivatedRoutes(ScadaLink link, RawAsdu deactivation) {
-        return routes.stream()
-                .filter(route -> link.equals(route.link)
-                        && route.request.getCause() == Cause.ACTIVATION
-                        && route.request.getCommonAddress() == deactivation.getCommonAddress()
-                        && route.request.getQualifier() == deactivation.getQualifier())
-                .toList();
     }
 
     boolean hasCurrentRequest() {
@@ -96,9 +72,6 @@ final class InterrogationRoutes {
     /** Passes a mirrored interrogation, or interrogated data, to the links that wait for it. */
     Match routeResponse(RawAsdu response, long nowMs) {
         boolean isMirror = response.getCategory() == RawAsdu.Category.INTERROGATION;
-        if (isMirror && deactivatingLink != null && Cause.answersDeactivation(response.getCause())) {
-            return routeDeactivationResponse(deactivatingLink, response);
-        }
         List<Route> targets = isMirror ? listMirrorTargets(response) : listDataTargets(response);
         if (targets.isEmpty()) {
             return Match.NONE;
@@ -114,18 +87,6 @@ final class InterrogationRoutes {
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(link -> link.sendAsdu(response));
-        return match;
-    }
-
-    private Match routeDeactivationResponse(ScadaLink link, RawAsdu response) {
-        Match match = current != null && current.isDeactivating ? Match.CURRENT : Match.EARLIER;
-        if (!response.isRejection()) {
-            routes.removeIf(route -> route.isDeactivating);
-            current = match == Match.CURRENT ? null : current;
-        }
-        routes.forEach(route -> route.isDeactivating = false);
-        deactivatingLink = null;
-        link.sendAsdu(response);
         return match;
     }
 
@@ -162,7 +123,7 @@ final class InterrogationRoutes {
     }
 
     private void applyMirror(Route route, RawAsdu mirror) {
-        if (!mirror.isLastResponse() && mirror.getCause() != Cause.DEACTIVATION_CONFIRMATION) {
+        if (!mirror.isLastResponse()) {
             route.confirmedAddresses.set(mirror.getCommonAddress());
         } else if (mirror.isBroadcast() || mirror.getCommonAddress() == route.request.getCommonAddress()) {
             routes.remove(route);

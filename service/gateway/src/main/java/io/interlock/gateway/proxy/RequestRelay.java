@@ -50,14 +50,12 @@ final class RequestRelay {
         return enqueueRequest(requestsByLink, new Waiting(link, asdu, deadlineMs, onSent));
     }
 
-    /** The deactivation of a running interrogation is sent by {@code deadlineMs}. Any other takes its turn like an activation. */
-    boolean addInterrogation(ScadaLink link, RawAsdu asdu, long deadlineMs) {
-        if (asdu.getCause() == Cause.DEACTIVATION
-                && interrogationRoutes.isRunning(link, asdu)
-                && !channel.hasWaitingInterrogation()) {
-            return addRequest(link, asdu, deadlineMs, () -> interrogationRoutes.recordDeactivation(link, asdu));
-        }
-        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION || asdu.getCause() == Cause.DEACTIVATION;
+    /**
+     * Returns false for a deactivation. A station may ignore it or answer it like an activation, and replies have no request
+     * id, so each later reply could count for a newer poll than its own.
+     */
+    boolean addInterrogation(ScadaLink link, RawAsdu asdu) {
+        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION;
         for (int commonAddress : asdu.isBroadcast() ? broadcastTargets.get() : Set.of(asdu.getCommonAddress())) {
             isAccepted = isAccepted
                     && enqueueRequest(
@@ -121,9 +119,7 @@ final class RequestRelay {
     }
 
     private void sendRequest(Waiting request) {
-        if (request.asdu().getCategory() != RawAsdu.Category.INTERROGATION) {
-            responseRoutes.addRequest(request.link(), request.asdu(), channel.getStationClockMs());
-        }
+        responseRoutes.addRequest(request.link(), request.asdu(), channel.getStationClockMs());
         channel.relayAsdu(request.asdu().getBytes());
         request.onSent().run();
     }

@@ -55,7 +55,7 @@ final class ScadaLink {
         boolean wasStarted = link.isStarted();
         byte[] asdu = link.receiveFrame(frame, loop.getMonotonicTimeNs());
         while (unacknowledged.size() > link.getUnacknowledgedCount()) {
-            events.removeEntries(unacknowledged.removeFirst().sequence());
+            events.acknowledgeEntries(unacknowledged.removeFirst().sequence());
         }
         if (!link.isStarted()) {
             queued.clear();

@@ -129,9 +129,7 @@ final class ScadaSession {
             return request.createConfirmation(false);
         }
         return switch (category) {
-            case INTERROGATION ->
-                rejectUnless(
-                        relay.addInterrogation(link, request, arrivalMs + OperatingTimes.DELIVERY_WINDOW_MS), request);
+            case INTERROGATION -> rejectUnless(relay.addInterrogation(link, request), request);
             case SYSTEM_REQUEST -> rejectUnless(relayRequest(request, arrivalMs), request);
             default -> handleCommand(request, arrivalMs);
         };

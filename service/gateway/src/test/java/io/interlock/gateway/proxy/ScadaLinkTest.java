@@ -32,7 +32,7 @@ class ScadaLinkTest {
 
     @BeforeEach
     void startTransfer() {
-        EventBuffer buffer = new EventBuffer();
+        EventBuffer buffer = new EventBuffer(() -> {});
         for (int index = 0; index < EVENTS.size(); index++) {
             buffer.addEntry(new EventBuffer.Entry(parseAsdu(EVENTS.get(index)), index + 1));
         }

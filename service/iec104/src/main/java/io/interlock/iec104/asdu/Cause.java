@@ -46,9 +46,4 @@ public final class Cause {
             default -> "negative confirmation";
         };
     }
-
-    /** Returns true for the confirmation of a deactivation, and for the mirror of a station that does not support one. */
-    public static boolean answersDeactivation(int cause) {
-        return cause == DEACTIVATION_CONFIRMATION || cause == UNKNOWN_CAUSE;
-    }
 }

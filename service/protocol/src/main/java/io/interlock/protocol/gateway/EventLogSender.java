@@ -37,7 +37,7 @@ public final class EventLogSender {
             EventLogUpdate update = log.createUpdate(
                     cursor != null && cursor.generation() == log.getGeneration() ? cursor.sequence() : 0);
             cursorsByStation.put(station, new Cursor(update.generation(), update.lastSequence()));
-            byteCount += update.asdus().stream().mapToInt(asdu -> asdu.length).sum();
+            byteCount += update.countBytes();
             updates.add(update);
         }
         return updates;

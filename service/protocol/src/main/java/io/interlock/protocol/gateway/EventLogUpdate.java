@@ -16,6 +16,10 @@ public record EventLogUpdate(
         long lastSequence,
         List<byte[]> asdus,
         boolean hasBroadcastFailed) {
+    public long countBytes() {
+        return asdus.stream().mapToLong(asdu -> asdu.length).sum();
+    }
+
     public EventLogUpdate withGeneration(long newGeneration) {
         return new EventLogUpdate(station, newGeneration, removedSequence, lastSequence, asdus, hasBroadcastFailed);
     }

@@ -3,8 +3,10 @@ package io.interlock.systemtests.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.testing.KnownBugs;
 import java.io.IOException;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,39 +24,52 @@ class SystemAsduRelayTest extends AbstractProxyTest {
         assertThat(outstation.starts).hasSize(1);
     }
 
-    /** The causes "07 0a" are those of a station that does not tell a deactivation from an activation. */
     @ParameterizedTest
-    @ValueSource(strings = {"09", "49", "6d", "07 0a"})
-    void relaysTheDeactivationOfAnEndedInterrogation(String causes) throws IOException {
-        outstation.requestInterceptor = request -> {
-            if (!request.equals(DEACTIVATION) || causes.startsWith(CONFIRMED)) {
-                return false;
-            }
-            sendMirror(causes);
-            return true;
-        };
+    @ValueSource(strings = {"0500", "ffff"})
+    void rejectsADeactivationThatTheStationWouldIgnore(String commonAddress) throws IOException {
+        outstation.requestInterceptor = request -> request.startsWith("640108");
         startProxy("");
 
-        assertThat(sendRequest(DEACTIVATION)).containsExactly(causes.split(" "));
+        assertThat(sendRequest(DEACTIVATION.replace("0500", commonAddress))).containsExactly("49");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"09", "09 0a", "49 0a", "6d 0a"})
-    void relaysTheDeactivationOfARunningInterrogationAtOnce(String causes) throws IOException {
+    /** The outstation takes a deactivation for an activation, and answers each request at least 3 s late. */
+    @Test
+    void deactivationDoesNotMakeALateReplyCountForALaterPoll() throws IOException {
         String activation = "64010607050000000014";
-        outstation.requestInterceptor = request -> {
-            if (request.equals(activation)) {
-                sendMirror(CONFIRMED);
-            } else if (request.equals(DEACTIVATION)) {
-                Stream.of(causes.split(" ")).forEach(this::sendMirror);
-            }
-            return request.equals(activation) || request.equals(DEACTIVATION);
-        };
         startProxy("");
+        gateways.get(getStandbyGateway()).kill();
+        List<String> delayedRequests = new ArrayList<>();
+        outstation.requestInterceptor =
+                request -> (request.equals(activation) || !delayedRequests.isEmpty()) && delayedRequests.add(request);
         scada.sendAsdu(activation);
-        runForMs(400);
+        runForMs(1_000);
+        sendRequest(DEACTIVATION);
 
-        assertThat(sendRequest(DEACTIVATION)).startsWith(causes.substring(0, 2));
+        for (int index = delayedRequests.size(); index > 0; index--) {
+            sendMirror(CONFIRMED);
+            outstation.active.sendAsdu("0383 1400 0500 010000 010201");
+            sendMirror(TERMINATED);
+            runForMs(300);
+        }
+
+        StationLink.Status status = getLink().status();
+        outstation.requestInterceptor = request -> false;
+        sendMirror(CONFIRMED);
+        sendMirror(TERMINATED);
+        assertThat(status).isEqualTo(StationLink.Status.STALE);
+    }
+
+    @Test
+    void doesNotRelayTheDeactivationOfAnInterrogation() throws IOException {
+        List<String> requests = new ArrayList<>();
+        outstation.requestInterceptor = request -> !requests.add(request);
+        startProxy("");
+
+        sendRequest(DEACTIVATION);
+
+        assertThat(requests).isNotEmpty();
+        KnownBugs.expectFailure("proxy-18", () -> assertThat(requests).contains(DEACTIVATION));
     }
 
     @Test
