@@ -6,8 +6,11 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,34 @@ class MovementAttributionTest {
         interlock.reportAcknowledgement(close, true, null);
         interlock.changePoint(BREAKER, PointValue.CLOSED, PointValue.OPEN, PointValue.CLOSED);
         assertUncommanded(Action.CLOSE);
+    }
+
+    /** A gateway of format level 3 states no attribution, and gives a detail only for a failed handshake. */
+    @ParameterizedTest
+    @CsvSource({
+        "INTERMEDIATE, 100, '', PERMIT",
+        "INTERMEDIATE, 400, '', UNCOMMANDED",
+        "UNCONFIRMED, 100, '', UNCOMMANDED",
+        "INTERMEDIATE, 100, rejected, UNCOMMANDED",
+        "CLOSED, 100, '', PERMIT",
+        "CLOSED, 100, rejected, UNCOMMANDED"
+    })
+    void attributesAnOpeningThroughAnOlderIec104Gateway(
+            PointValue value, long delayMs, String detail, Movement.Cause expected) {
+        interlock
+                .getDecider()
+                .decideTelemetry(new TelemetryBatch(
+                        "g1",
+                        List.of(interlock.createSnapshotReport(MovementTest.STATION)),
+                        List.of(),
+                        List.of(),
+                        false,
+                        Set.of(MovementTest.STATION)));
+        interlock.changePoint(BREAKER, value);
+        interlock.advanceSilently(delayMs);
+        interlock.reportAcknowledgement(opening, detail, null, null);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+        assertThat(getLastMovement().cause()).isEqualTo(expected);
     }
 
     private void assertUncommanded(Action action) {

@@ -311,11 +311,16 @@ public final class TestInterlock implements ArchiveLookup {
     }
 
     public TelemetryResult reportAcknowledgement(Decision decision, boolean isPending, Boolean explainsMovement) {
+        return reportAcknowledgement(decision, "", isPending, explainsMovement);
+    }
+
+    public TelemetryResult reportAcknowledgement(
+            Decision decision, String detail, Boolean isPending, Boolean explainsMovement) {
         CommandReport command = new CommandReport(
                 sequences.getOrDefault(decision.station(), 0L) + 1,
                 decision.permitId(),
                 CommandStatus.ACKNOWLEDGED,
-                "",
+                detail,
                 isPending,
                 explainsMovement);
         return sendReports("g1", createReport(decision.station(), null, List.of(), List.of(command)));

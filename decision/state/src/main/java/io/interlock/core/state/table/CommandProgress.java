@@ -9,15 +9,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isPending whether the command can still move its device
  * @param targetTimeMs the log time of the first reading of the target position after the acknowledgement
+ * @param travelStartMs the log time at which the device went from its original position into the travel that it last reported
  */
 public record CommandProgress(
         boolean isPending,
         Attribution attribution,
-        @Nullable Long targetTimeMs) {
+        @Nullable Long targetTimeMs,
+        @Nullable Long travelStartMs) {
     /** The first format level at which a dispatched command has a progress. */
     public static final int FORMAT_LEVEL = 4;
 
-    static final CommandProgress DISPATCHED = new CommandProgress(true, Attribution.UNPROVEN, null);
+    static final CommandProgress DISPATCHED = new CommandProgress(true, Attribution.UNPROVEN, null, null);
+
+    /** How long an IEC 104 station's travel event may precede its confirmation, with the jitter of a gateway's batches. */
+    private static final long MAX_CONFIRMATION_DELAY_MS = 300;
 
     /** Whether the command explains the next movement of its device to the target position. */
     public enum Attribution {
@@ -41,18 +46,33 @@ public record CommandProgress(
         } else if (report.status() == CommandStatus.ACKNOWLEDGED && !wasAcknowledged && isInOriginalPosition) {
             next = Attribution.PROVEN;
         }
-        return new CommandProgress(Boolean.TRUE.equals(report.isPending()), next, targetTimeMs);
+        return new CommandProgress(Boolean.TRUE.equals(report.isPending()), next, targetTimeMs, travelStartMs);
+    }
+
+    /**
+     * As {@link #applyReport}, for an IEC 104 gateway below {@link #FORMAT_LEVEL}, which states no attribution. It also
+     * acknowledges a failed handshake, but only that has a detail. The station may confirm the command after its travel event.
+     */
+    CommandProgress applyUnattributedReport(
+            CommandReport report, boolean wasAcknowledged, boolean isInOriginalPosition, long logTimeMs) {
+        boolean hasJustStartedTravel = travelStartMs != null && logTimeMs - travelStartMs <= MAX_CONFIRMATION_DELAY_MS;
+        return applyReport(
+                report, wasAcknowledged, report.detail().isEmpty() && (isInOriginalPosition || hasJustStartedTravel));
+    }
+
+    CommandProgress withTravelStart(@Nullable Long logTimeMs) {
+        return new CommandProgress(isPending, attribution, targetTimeMs, logTimeMs);
     }
 
     CommandProgress markEnded() {
-        return new CommandProgress(false, attribution, targetTimeMs);
+        return new CommandProgress(false, attribution, targetTimeMs, travelStartMs);
     }
 
     CommandProgress markExhausted() {
-        return new CommandProgress(isPending, Attribution.EXHAUSTED, targetTimeMs);
+        return new CommandProgress(isPending, Attribution.EXHAUSTED, targetTimeMs, travelStartMs);
     }
 
     CommandProgress withTargetTime(long logTimeMs) {
-        return new CommandProgress(isPending, attribution, logTimeMs);
+        return new CommandProgress(isPending, attribution, logTimeMs, travelStartMs);
     }
 }

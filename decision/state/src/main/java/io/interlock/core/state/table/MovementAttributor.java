@@ -1,6 +1,7 @@
 package io.interlock.core.state.table;
 
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Action;
@@ -35,9 +36,24 @@ final class MovementAttributor {
         List<ReportedChange> changes = transaction.getReportedChanges();
         for (; nextChangeIndex < changes.size(); nextChangeIndex++) {
             ReportedChange change = changes.get(nextChangeIndex);
+            trackTravel(change);
             Permit permit = consumeAttribution(change, report);
             if (permit != null) {
                 changes.set(nextChangeIndex, change.withPermit(permit));
+            }
+        }
+    }
+
+    private void trackTravel(ReportedChange change) {
+        for (TrackedPermit tracked : tables.permits().getPermitsInField(change.point())) {
+            boolean startsTravel = change.current() == Reading.INTERMEDIATE
+                    && !change.previous().isUnknown()
+                    && change.previous() != tracked.getTargetReading();
+            if (!tracked.acknowledged()
+                    && (startsTravel || tracked.getProgress().travelStartMs() != null)) {
+                tables.permits()
+                        .replaceProgress(tracked.withProgress(tracked.getProgress()
+                                .withTravelStart(startsTravel ? transaction.getLogTimeMs() : null)));
             }
         }
     }

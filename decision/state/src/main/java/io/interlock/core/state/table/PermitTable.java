@@ -200,7 +200,8 @@ public final class PermitTable {
             return;
         }
         if (transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL) {
-            tracked = tracked.withProgress(computeProgress(tracked, epoch, report, stations));
+            tracked =
+                    tracked.withProgress(computeProgress(tracked, epoch, report, stations, transaction.getLogTimeMs()));
             if (hasEndedInOriginalPosition(tracked, epoch, report, stations)) {
                 tracked = tracked.markOverdue();
                 storePermit(tracked);
@@ -233,10 +234,15 @@ public final class PermitTable {
     }
 
     private CommandProgress computeProgress(
-            TrackedPermit tracked, long epoch, CommandReport report, StationTable stations) {
+            TrackedPermit tracked, long epoch, CommandReport report, StationTable stations, long logTimeMs) {
         CommandProgress progress = tracked.getProgress();
         if (tracked.hasEpoch(epoch)) {
-            return progress.applyReport(report, tracked.acknowledged(), isInOriginalPosition(tracked, stations));
+            int station = model.getPointStation(getCommand(tracked.getPermit()).device());
+            boolean isOriginal = isInOriginalPosition(tracked, stations);
+            return report.explainsMovement() == null
+                            && stations.getStream(station).activeGateway() != null
+                    ? progress.applyUnattributedReport(report, tracked.acknowledged(), isOriginal, logTimeMs)
+                    : progress.applyReport(report, tracked.acknowledged(), isOriginal);
         }
         return tracked.endsWithRestart() && !Boolean.TRUE.equals(report.isPending()) ? progress.markEnded() : progress;
     }
