@@ -9,6 +9,7 @@ import io.interlock.protocol.gateway.EventLogSender;
 import io.interlock.protocol.gateway.EventLogUpdate;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.transport.Cancellable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,9 @@ import java.util.random.RandomGenerator;
  */
 public final class EventLogClient implements LeaderChannel.Listener {
     private static final long CLAIM_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    /** A running writer has normally sent its logs to a new leader by then. */
+    private static final long COPY_RESEND_DELAY_NS = SECONDS.toNanos(2);
 
     /** After a longer time without a leader, the other gateway has probably relayed later events than its copy has. */
     private static final long MAX_COPY_AGE_NS = SECONDS.toNanos(5);
@@ -45,10 +49,15 @@ public final class EventLogClient implements LeaderChannel.Listener {
     private final Map<String, EventLog> logsByStation = new HashMap<>();
     private final Set<String> ownStations = new LinkedHashSet<>();
     private final Map<String, Consumer<EventLogUpdate>> claimListenersByStation = new LinkedHashMap<>();
+
+    /** The stations whose log the current leader has neither sent nor been sent. */
+    private final Set<String> unsharedStations = new LinkedHashSet<>();
+
     private final Set<String> unsentClaims = new LinkedHashSet<>();
     private final Map<String, Consumer<Boolean>> unsentListenersByStation = new LinkedHashMap<>();
     private final SequencedMap<Long, SentReport> unconfirmedReportsById = new LinkedHashMap<>();
     private EventLogSender sender = new EventLogSender();
+    private Cancellable copyResendTimer = () -> {};
     private long lastReportId;
     private boolean isSubscribed;
     private boolean isBatchScheduled;
@@ -100,6 +109,7 @@ public final class EventLogClient implements LeaderChannel.Listener {
             }
             log.applyUpdate(update);
             ownStations.add(station);
+            unsharedStations.remove(station);
             sender.markChanged(station);
             unsentListenersByStation.put(station, listener);
             scheduleReport();
@@ -128,6 +138,19 @@ public final class EventLogClient implements LeaderChannel.Listener {
         unconfirmedReportsById.clear();
         isSubscribed = true;
         sendReport(true);
+        unsharedStations.addAll(logsByStation.keySet());
+        unsharedStations.removeAll(ownStations);
+        copyResendTimer.cancel();
+        copyResendTimer = leader.getLoop().schedule(COPY_RESEND_DELAY_NS, this::resendCopies);
+    }
+
+    /** A writer that has restarted no longer has its logs, and may claim them from this leader. */
+    private void resendCopies() {
+        unsharedStations.stream()
+                .filter(station -> !getLog(station).isEmpty() && !claimListenersByStation.containsKey(station))
+                .forEach(sender::markChanged);
+        unsharedStations.clear();
+        scheduleReport();
     }
 
     @Override
@@ -150,6 +173,7 @@ public final class EventLogClient implements LeaderChannel.Listener {
     }
 
     private void applyCopyUpdate(EventLogUpdate update) {
+        unsharedStations.remove(update.station());
         EventLog log = getLog(update.station());
         if (update.generation() > log.getGeneration() || !ownStations.contains(update.station())) {
             stopWriting(update.station());

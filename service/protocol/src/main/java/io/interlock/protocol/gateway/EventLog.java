@@ -54,6 +54,10 @@ public final class EventLog {
                 hasBroadcastFailed);
     }
 
+    public boolean isEmpty() {
+        return asdus.isEmpty();
+    }
+
     public void discardEvents() {
         asdus.clear();
     }

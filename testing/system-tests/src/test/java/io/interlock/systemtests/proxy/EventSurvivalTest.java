@@ -132,6 +132,31 @@ class EventSurvivalTest extends AbstractProxyTest {
     }
 
     @Test
+    void standbyPassesItsCopyToANewLeaderIfTheWriterHasRestarted() throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(20);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        world.partition(first, "rtu");
+        world.partition(second, "rtu");
+
+        SimulatedReplica leader = group.getLeader();
+        leader.cutPower();
+        gateways.get(first).kill();
+        runForMs(6_000);
+        leader.start();
+        world.heal();
+        world.partition(second, "rtu");
+        startGateway(first);
+        runForMs(20_000);
+
+        scada = connectMaster(first);
+        runForMs(2_000);
+        assertThat(scada.isStarted()).isTrue();
+        assertThat(scada.received).isEqualTo(events);
+    }
+
+    @Test
     void outstationGetsNoAcknowledgementBeforeTheLeaderHasTheEvent() throws IOException {
         startGateways(PROXY);
         group.getReplicas().forEach(replica -> replica.getProcess().pause());
