@@ -67,11 +67,8 @@ public final class ScadaProxy implements ConnectionListener {
             ProxyMetrics metrics,
             CommandAddresses addresses,
             LinkParameters linkParameters,
-            Supplier<String> requestIdGenerator) {
-        RelayReporter createRelayReporter() {
-            return new RelayReporter(addresses, client);
-        }
-    }
+            Supplier<String> requestIdGenerator,
+            RelayReporter relayReporter) {}
 
     /** What the proxies of one gateway share. All components are thread-safe. */
     public record Environment(
@@ -87,15 +84,17 @@ public final class ScadaProxy implements ConnectionListener {
         String requestIdPrefix =
                 "iec104-" + Long.toHexString(environment.random().nextLong()) + "-";
         AtomicLong requestCount = new AtomicLong();
+        CommandAddresses addresses = new CommandAddresses(outstation);
         context = new Context(
                 loop,
                 environment.client(),
                 environment.eventLogs(),
                 activation,
                 environment.metrics(),
-                new CommandAddresses(outstation),
+                addresses,
                 outstation.getLinkParameters(),
-                () -> requestIdPrefix + requestCount.incrementAndGet());
+                () -> requestIdPrefix + requestCount.incrementAndGet(),
+                new RelayReporter(addresses, environment.client()));
         for (ConfiguredStation station : outstation.stations()) {
             String address = station.settings().proxyAddress();
             if (address != null) {
@@ -138,7 +137,7 @@ public final class ScadaProxy implements ConnectionListener {
         if (isOwnResponse) {
             sessions.forEach(session -> session.getLink().sendUnsentValues(asdu));
         } else {
-            context.createRelayReporter().reportResponse(asdu);
+            context.relayReporter().reportResponse(asdu);
             if (isSpontaneousSystemReport(asdu) || (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu))) {
                 publishEvent(asdu);
             }

@@ -166,7 +166,7 @@ final class ScadaSession {
                 link,
                 request,
                 arrivalMs + OperatingTimes.DELIVERY_WINDOW_MS,
-                () -> proxy.createRelayReporter().reportRequest(request));
+                () -> proxy.relayReporter().reportRequest(request));
     }
 
     private static @Nullable RawAsdu rejectUnless(boolean isAccepted, RawAsdu request) {

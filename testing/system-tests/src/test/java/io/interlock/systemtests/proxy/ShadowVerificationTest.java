@@ -53,6 +53,62 @@ class ShadowVerificationTest extends AbstractProxyTest {
         assertThat(log.listChanges(Movement.class)).map(Movement::cause).containsExactly(Movement.Cause.UNCOMMANDED);
     }
 
+    /** The outstation confirms a select of FEEDER's opening. A step that is not named is the cause octet of a response. */
+    @ParameterizedTest
+    @CsvSource({
+        "execute 47 open 0a, RELAYED_COMMAND",
+        "execute open 0a 47, RELAYED_COMMAND",
+        "open 0a wait execute 47, RELAYED_COMMAND",
+        "open 0a execute 47, RELAYED_COMMAND",
+        "execute 47 open, UNCOMMANDED",
+        "execute 47 open 4a, UNCOMMANDED",
+        "open wait execute 47, UNCOMMANDED"
+    })
+    void terminationShowsThatTheOutstationOperatesOnTheSelect(String steps, Movement.Cause expectedCause)
+            throws IOException {
+        outstation.requestInterceptor = request -> !request.startsWith("64") && !request.endsWith("81");
+        startProxy(", 'shadow': true");
+        assertThat(sendRequest(SELECT_FEEDER_OPEN)).containsExactly(CONFIRMED);
+
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "execute" -> {
+                    scada.sendAsdu("2e01 0600 0500 120000 01");
+                    runForMs(20);
+                }
+                case "open" -> outstation.setPosition(2, "01");
+                case "wait" -> runForMs(1_000);
+                default -> outstation.active.sendAsdu("2e01" + step + "00 0500 120000 01");
+            }
+        }
+        runForMs(1_000);
+        outstation.setPosition(2, "02");
+        runForMs(1_000);
+        outstation.setPosition(2, "01");
+        runForMs(1_000);
+
+        assertThat(log.listChanges(Movement.class))
+                .map(Movement::cause)
+                .containsExactly(expectedCause, Movement.Cause.UNCOMMANDED, Movement.Cause.UNCOMMANDED);
+        assertThat(getState().getPointStatus("FEEDER").verified()).isFalse();
+    }
+
+    @Test
+    void unconfirmedOpeningOfAnOpenBreakerDoesNotExplainATripAfterAReclose() throws IOException {
+        outstation.requestInterceptor = request -> !request.startsWith("64");
+        startProxy(", 'shadow': true");
+        sendRequest("2e01 0600 0500 110000 01");
+
+        outstation.setPosition(1, "02");
+        runForMs(1_000);
+        outstation.setPosition(1, "01");
+        runForMs(1_000);
+
+        assertThat(log.listChanges(Movement.class))
+                .map(Movement::cause)
+                .containsExactly(Movement.Cause.UNCOMMANDED, Movement.Cause.UNCOMMANDED);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "07, true, RELAYED_COMMAND",

@@ -60,7 +60,7 @@ final class RelayedExecutes {
     }
 
     /**
-     * Applies a movement of {@code device} that no command explains. A relayed execute that was accepted while the switch was still
+     * Applies a movement of {@code device} that no command explains. A relayed execute that was sent while the switch was still
      * in its target position, at {@code earliestDepartureMs}, had no effect. Any other may have had none, and cannot verify.
      */
     static List<AwaitedCommand> applyUncommandedArrival(
@@ -69,9 +69,7 @@ final class RelayedExecutes {
         for (AwaitedCommand command : commands) {
             if (!command.relayed() || !command.device().equals(device)) {
                 result.add(command);
-            } else if (command.awaitsConfirmation()
-                    || command.isReportedLate()
-                    || earliestDepartureMs <= CommandWindows.getStartMs(command)) {
+            } else if (command.isReportedLate() || earliestDepartureMs <= CommandWindows.getStartMs(command)) {
                 result.add(command.withoutVerification());
             }
         }
