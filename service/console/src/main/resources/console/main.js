@@ -9,6 +9,7 @@ import { createNoticeList } from "./notices.js";
 import { PAGES } from "./pages.js";
 import { diagnoseOutage, STATUS_POLL_INTERVAL_MS } from "./replica-status.js";
 import { loadRuleModes } from "./rule-modes.js";
+import { countRelease } from "./schedule-view.js";
 import { loadStationNames } from "./station-names.js";
 import { subscribeToEvents, unsubscribeFromEvents } from "./stream.js";
 
@@ -78,7 +79,11 @@ function showConsole(user) {
 
   function onEvent(type, data) {
     if (type === "notice") {
-      notices.showEvent(data);
+      if (data.resource.type === "switchRelease") {
+        countRelease();
+      } else {
+        notices.showEvent(data);
+      }
       isDirectoryOutdated ||= data.resource.state === "APPLIED";
       return;
     }

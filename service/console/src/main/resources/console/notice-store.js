@@ -9,7 +9,14 @@ const MAX_STORED_LENGTH = 1_000_000;
 
 let session = null;
 
-addSignOutListener(() => {
+/** The notices of a user whom the service has signed out, for that user's next sign-in. */
+let suspendedSession = null;
+
+addSignOutListener((message) => {
+  suspendedSession =
+    message && session
+      ? { userName: session.userName, entries: [...session.eventsByKey, ...session.pendingEntries] }
+      : null;
   session = null;
 });
 
@@ -17,9 +24,15 @@ addSignOutListener(() => {
  * Returns the events by key, oldest first, as they were before a reload. The caller calls `saveNotices` after it changes
  * the map. `onChange` is called after the result of a command has changed it.
  */
-export function loadNotices(onChange) {
-  const eventsByKey = new Map(JSON.parse(sessionStorage.getItem(STORAGE_KEY)));
-  session = { eventsByKey, pendingEntries: new Set(), onChange };
+export function loadNotices(userName, onChange) {
+  const eventsByKey = new Map(
+    suspendedSession?.userName === userName
+      ? suspendedSession.entries
+      : JSON.parse(sessionStorage.getItem(STORAGE_KEY)),
+  );
+  suspendedSession = null;
+  session = { userName, eventsByKey, pendingEntries: new Set(), onChange };
+  saveNotices();
   return eventsByKey;
 }
 

@@ -87,7 +87,7 @@ function createNotice(key, text, ...actions) {
 }
 
 export function createNoticeList(user) {
-  const eventsByKey = loadNotices(dismissExcessNotices);
+  const eventsByKey = loadNotices(user.name, dismissExcessNotices);
   let inboxNotices = [];
   let dismissedItemKeys = new Set();
   const list = createElement("div");

@@ -90,6 +90,13 @@ export function createPlanNotes(title, notes) {
   return notes.length > 0 && createElement("section", {}, createElement("h2", {}, title), notes.map(createPlanNote));
 }
 
+let releaseCount = 0;
+
+/** Records a release or withdrawal. It arrives as a notice, which no page receives. */
+export function countRelease() {
+  releaseCount++;
+}
+
 function isNetworkChange(type, data) {
   if (type === "overview") {
     return data.stations.length > 0 || Object.keys(data.lines).length > 0;
@@ -107,6 +114,7 @@ export function createStudy(title, refreshLabel, compute) {
   const time = createElement("time", { class: "muted" });
   let runCount = 0;
   let isDue = false;
+  let computedReleaseCount = releaseCount;
   function refresh() {
     runCount++;
     isDue = true;
@@ -119,6 +127,7 @@ export function createStudy(title, refreshLabel, compute) {
   async function computeContent() {
     const runNumber = runCount;
     isDue = false;
+    computedReleaseCount = releaseCount;
     setChildren(time, `As of ${formatTime(Date.now())}`);
     const result = await compute(refresh).catch((error) =>
       createElement("p", { class: "reason", role: "alert" }, error.message),
@@ -129,11 +138,10 @@ export function createStudy(title, refreshLabel, compute) {
   }
 
   function onEvent(type, data) {
-    if (type === "heartbeat") {
-      if (isDue) {
-        computeContent();
-      }
-    } else if (!isDue && !warning.hasChildNodes() && isNetworkChange(type, data)) {
+    const hasChanged = type === "heartbeat" ? releaseCount !== computedReleaseCount : isNetworkChange(type, data);
+    if (isDue && type === "heartbeat") {
+      computeContent();
+    } else if (!isDue && !warning.hasChildNodes() && hasChanged) {
       setChildren(
         warning,
         createNote(

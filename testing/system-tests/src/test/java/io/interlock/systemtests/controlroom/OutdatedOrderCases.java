@@ -1,5 +1,6 @@
 package io.interlock.systemtests.controlroom;
 
+import static io.interlock.core.model.SwitchKind.BREAKER;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -170,6 +171,41 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
         moveDevice(other, SECOND_BREAKER, Action.OPEN);
         moveDevice(other, SECOND_BREAKER, Action.CLOSE);
         browser.waitForElement(".study-warning [data-value=OUTDATED]");
+    }
+
+    @Test
+    void marksAPlanAfterTheWithdrawalOfARelease() {
+        browser.openPage("plans?goal=ISOLATE_AND_EARTH&equipment=LINE&id=L4");
+        waitUntil(
+                () -> {
+                    browser.clickButton("Plan again");
+                    browser.waitForElement(".study");
+                    return browser.countElements(".study-warning *");
+                },
+                count -> count == 0);
+
+        // The switch is closed, so the request changes nothing else that could mark the plan.
+        cluster.openSession("operator2")
+                .getSupervision()
+                .releaseSwitches(
+                        new Request.ReleaseSwitches(null, List.of(SECOND_BREAKER), true, null, "Conductor down"))
+                .join();
+
+        browser.waitForElement(".study-warning [data-value=OUTDATED]");
+    }
+
+    @Test
+    void keepsTheNoticeOfAnUnansweredCommandThroughAnExpiredSignIn() {
+        browser.executeScript("""
+                return Promise.all([import('/console/notice-store.js'), import('/console/api.js')]).then(([store, api]) => {
+                    store.registerCommand({action: 'OPEN', device: '%s', station: 'S1'});
+                    api.signOut('Your token has expired.');
+                });
+                """.formatted(SECOND_BREAKER));
+
+        browser.typeText("[name=token]", cluster.getClusterFile().getToken("operator1") + Keys.ENTER);
+
+        browser.waitForText(".notices", "No reply arrived");
     }
 
     @Test

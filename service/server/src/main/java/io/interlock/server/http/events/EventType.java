@@ -13,6 +13,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
 import io.interlock.protocol.codec.Json;
@@ -93,7 +94,10 @@ enum EventType {
                 request != null
                         && !alarm.attestations().isEmpty()
                         && !alarm.code().isSystem();
-            default -> resource instanceof RuleOverride || resource instanceof AdminChange;
+            default ->
+                resource instanceof RuleOverride
+                        || resource instanceof AdminChange
+                        || resource instanceof SwitchRelease;
         };
     }
 
