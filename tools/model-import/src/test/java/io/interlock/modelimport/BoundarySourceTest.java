@@ -123,6 +123,20 @@ class BoundarySourceTest extends ImportTestBase {
         assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ExternalNetworkInjection", "EnergySource", "VsConverter"})
+    void rejectsUnconfirmedSharedGroundBehindTheBreakerOfAnInfeed(String sourceClass) {
+        document.addStation("C", "c1", "c2", "c3", "g")
+                .addEquipment(sourceClass, "infeed", "c1")
+                .addSwitch("Breaker", "Q1", false, "c1", "c2")
+                .addSwitch("Disconnector", "Q9", false, "c2", "c3")
+                .addEquipment("EnergyConsumer", "E", "c3")
+                .addSwitch("Disconnector", "Q8", true, "c2", "g")
+                .addSwitch("Disconnector", "Q52", true, "c3", "g")
+                .addEquipment("Ground", "earth", "g");
+        assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
+    }
+
     @Test
     void rejectsUnconfirmedSharedGroundOfTieLine() {
         document.addLineNode("g")

@@ -33,7 +33,7 @@ class LossyExportTest extends ImportTestBase {
             .addObject("BaseVoltage", "kv", formatValue("BaseVoltage.nominalVoltage", 132))
             .addStation("A", "bus", "n1", "n2", "n3", "m1", "x", "y", "grounded")
             .addEquipment("BusbarSection", "BB", "bus")
-            .addEquipment("EnergySource", "G", "bus")
+            .addEquipment("SynchronousMachine", "G", "bus")
             .addSwitch("Disconnector", "Q1", false, "bus", "n1")
             .addSwitch("Breaker", "Q0", false, "n1", "n2")
             .addSwitch("Disconnector", "Q9", false, "n2", "n3")

@@ -235,6 +235,7 @@ public final class GridScanner {
         List<String> scanEarths(StationFindings previous) {
             Set<String> previouslyLive = new HashSet<>(previous.liveEarths());
             List<String> switches = new ArrayList<>();
+            List<String> notDead = new ArrayList<>();
             IntList points = getPoints(previous);
             for (int index = 0; index < points.size(); index++) {
                 int point = points.getInt(index);
@@ -242,8 +243,11 @@ public final class GridScanner {
                     String id = model.getPoints().getId(point);
                     Reading reading = topology.getReading(point);
                     int node = model.getNode1(point);
+                    if (reading != Reading.OPEN && !grid.isProvenDead(node)) {
+                        notDead.add(id);
+                    }
                     if (previouslyLive.contains(id)
-                            ? reading != Reading.OPEN && !grid.isProvenDead(node)
+                            ? reading != Reading.OPEN && !hasTurnedDead(node)
                             : reading == Reading.CLOSED && grid.isLive(node)) {
                         switches.add(id);
                     }
@@ -251,12 +255,16 @@ public final class GridScanner {
             }
             List<String> tags = listTags(previous, TagKind.PORTABLE_EARTH).stream()
                     .filter(tag -> previouslyLive.contains(tag.id())
-                            ? !grid.isProvenDead(state.findTagTarget(tag))
+                            ? !hasTurnedDead(state.findTagTarget(tag))
                             : grid.isLive(state.findTagTarget(tag)))
                     .map(Tag::id)
                     .toList();
             List<String> live = Stream.concat(switches.stream(), tags.stream()).toList();
-            retainSubjects(AlarmCode.EARTHED_SECTION_LIVE, previous.station(), live);
+            listTags(previous, TagKind.PORTABLE_EARTH).stream()
+                    .filter(tag -> !grid.isProvenDead(state.findTagTarget(tag)))
+                    .map(Tag::id)
+                    .forEach(notDead::add);
+            retainSubjects(AlarmCode.EARTHED_SECTION_LIVE, previous.station(), notDead);
             raiseAlarm(
                     AlarmCode.EARTHED_SECTION_LIVE,
                     previous,
@@ -264,6 +272,11 @@ public final class GridScanner {
                     subtractIds(tags, previous.liveEarths()),
                     "These earths are on a live section.");
             return live;
+        }
+
+        /** Less than a proof suffices for the next energization to raise an alarm anew. */
+        private boolean hasTurnedDead(int node) {
+            return grid.isDead(node) && grid.readsDead(node);
         }
 
         List<String> scanSensors(StationFindings previous) {

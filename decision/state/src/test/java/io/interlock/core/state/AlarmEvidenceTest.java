@@ -86,6 +86,19 @@ class AlarmEvidenceTest {
     }
 
     @Test
+    void raisesAClearedEarthAlarmAgainBesideAFailedSensor() {
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        interlock.changePoint("Q8", PointValue.CLOSED);
+        changeAndScan("V", PointValue.LIVE);
+        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.DEAD);
+        changeAndScan("V", PointValue.LIVE);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.EARTHED_SECTION_LIVE);
+    }
+
+    @Test
     void raisesAClearedHoldAlarmWhenASourceReachesASectionWithAFailedSensor() {
         addHold();
         changeAndScan("V", PointValue.LIVE);

@@ -77,16 +77,19 @@ class OrderCircuitTest extends AbstractOrderTest {
                 .isEqualTo(isRejected);
     }
 
-    @Test
-    void refusesToCloseOntoATieLineWithATripUnlessItReadsLive() {
-        interlock = new TestInterlock(new TestNetworkBuilder()
+    @ParameterizedTest
+    @ValueSource(strings = {"far", "near"})
+    void refusesToCloseOntoATieLineWithATripUnlessItReadsLive(String sourceNode) {
+        TestNetworkBuilder network = new TestNetworkBuilder()
                 .addSource("G", "bus", "grid")
                 .addBreaker("A0", "bus", "near", Position.OPEN)
                 .addBreaker("A1", "bus", "near", Position.OPEN)
                 .addSensor("V", "near")
-                .addLine("L", "near", "far")
-                .addSource("neighbor", "far", "grid")
-                .buildDefinition());
+                .addSource("neighbor", sourceNode, "grid");
+        if (sourceNode.equals("far")) {
+            network.addLine("L", "near", "far");
+        }
+        interlock = new TestInterlock(network.buildDefinition());
         interlock.changePoint("A1", PointValue.CLOSED, PointValue.OPEN);
         interlock.changePoint("V", PointValue.DEAD);
         Request.Command step = createStep(startClosing("A0"), "A0", Action.CLOSE);

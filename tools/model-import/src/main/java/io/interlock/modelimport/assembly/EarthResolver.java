@@ -10,6 +10,8 @@ import java.util.TreeSet;
 
 /** Reduces every way of modeling an earth to a one-terminal earthing switch, and marks the switches that may be one. */
 final class EarthResolver {
+    private static final Set<String> MACHINE_TYPES = Set.of("SynchronousMachine", "AsynchronousMachine", "GENERATOR");
+
     private final SourceNetwork network;
     private final Set<String> resolvedIds = new HashSet<>();
     private final Set<String> possibleEarthNodes = new TreeSet<>();
@@ -37,10 +39,11 @@ final class EarthResolver {
         EquipmentGraph graph = new EquipmentGraph(network);
         Set<String> sourceZones =
                 new HashSet<>(graph.findSuppliedNodes(item -> !item.role().isLoadBreaking()));
-        // A tie line can be dead while its breaker is closed.
+        // An infeed can be dead while its breaker is closed, whereas a machine is switched off by it.
         sourceZones.addAll(graph.findReachableNodes(
                 network.getEquipment().stream()
-                        .filter(item -> network.hasWarning(ImportWarning.BOUNDARY_SOURCE, item))
+                        .filter(item ->
+                                item.role() == EquipmentRole.SOURCE && !MACHINE_TYPES.contains(item.sourceType()))
                         .flatMap(item -> item.nodes().stream())
                         .toList(),
                 item -> true));
@@ -53,7 +56,7 @@ final class EarthResolver {
                             .anyMatch(other -> network.hasWarning(ImportWarning.DIRECT_EARTH, other))) {
                 network.addError(
                         item.getLabel(),
-                        "it may be an earthing switch on a shared earth, and a tie line or a source without a breaker can reach it. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
+                        "it may be an earthing switch on a shared earth, and an infeed, or a machine without a breaker, can reach it. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
                                 + item.role());
             }
         }

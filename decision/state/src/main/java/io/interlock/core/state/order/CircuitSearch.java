@@ -58,9 +58,9 @@ public final class CircuitSearch {
         for (int terminal : getTerminals(device).toArray()) {
             OptionalInt restricted = IntStream.concat(
                             collectUnsuppliedNodes(IntStream.of(terminal), isOther, false, new IntOpenHashSet())
-                                    .intStream(),
+                                    .intStream()
+                                    .filter(this::isCircuitTerminal),
                             findUnprovenSourceZone(terminal, isOther))
-                    .filter(this::isCircuitTerminal)
                     .flatMap(node -> findEndSwitches(node, isRestricted))
                     .findFirst();
             if (restricted.isPresent()
@@ -145,7 +145,8 @@ public final class CircuitSearch {
 
     /**
      * Returns the ends of branches that {@code terminal} may reach without a breaker, if that zone has a source but no live sensor. The source of
-     * a tie line or generator bay is switched outside the model, so it proves no supply.
+     * a tie line or generator bay is switched outside the model, so it proves no supply. Beside a sensor, the node
+     * of the source counts as such an end, because an import may reduce a tie line to it.
      */
     private IntStream findUnprovenSourceZone(int terminal, IntPredicate isIncluded) {
         IntSet zone = new IntLinkedOpenHashSet();
@@ -156,11 +157,14 @@ public final class CircuitSearch {
                         .and(device -> !model.getSwitchKind(device).isLoadBreaking()),
                 this::hasLiveSensor,
                 zone);
-        return !isLive
-                        && zone.intStream()
-                                .anyMatch(node -> !model.getNodeSources(node).isEmpty())
-                ? zone.intStream().filter(this::hasBranch)
-                : IntStream.empty();
+        IntPredicate hasSource = node -> !model.getNodeSources(node).isEmpty();
+        if (isLive || zone.intStream().noneMatch(hasSource)) {
+            return IntStream.empty();
+        }
+        boolean hasSensor = zone.intStream()
+                .flatMap(node -> model.getShuntPoints(node).intStream())
+                .anyMatch(point -> !model.isSwitch(point));
+        return zone.intStream().filter(node -> hasBranch(node) || (hasSensor && hasSource.test(node)));
     }
 
     /** Returns the switches that {@code isIncluded} at the circuit end with {@code terminal}. */
