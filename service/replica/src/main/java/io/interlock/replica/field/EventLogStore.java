@@ -2,6 +2,8 @@ package io.interlock.replica.field;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.format.FormatConverter;
+import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.EventLog;
 import io.interlock.protocol.gateway.EventLogSender;
 import io.interlock.protocol.gateway.EventLogUpdate;
@@ -27,6 +29,9 @@ final class EventLogStore {
     private final Map<String, Long> closedGenerationsByStation = new HashMap<>();
     private final Map<String, Subscriber> subscribersByGateway = new TreeMap<>();
 
+    /** The gateways that write no log and have a started connection, so that they may relay later events than a log has. */
+    private final Map<String, String> oldGatewaysByStation = new HashMap<>();
+
     private static final class Subscriber {
         final GatewaySession session;
         final EventLogSender sender = new EventLogSender();
@@ -42,6 +47,7 @@ final class EventLogStore {
         Subscriber writer = getOrCreateSubscriber(session);
         for (String station : report.claimedStations()) {
             writer.claimedStations.add(station);
+            oldGatewaysByStation.remove(station);
             EventLog log = logsByStation.get(station);
             if (log != null) {
                 closeGeneration(station, log);
@@ -53,6 +59,7 @@ final class EventLogStore {
                 logsByStation.computeIfAbsent(update.station(), EventLog::new).applyUpdate(update);
                 subscribersByGateway.values().forEach(subscriber -> subscriber.sender.markChanged(update.station()));
                 writer.sender.discardChanges(update.station());
+                discardIfOutdated(update.station());
             } else {
                 rejectedStations.add(update.station());
             }
@@ -60,6 +67,27 @@ final class EventLogStore {
         // The standby's copy is sent first, in case this replica and the writer fail together.
         subscribersByGateway.values().forEach(this::sendChanges);
         session.sendMessage(new ReplicaToGateway.EventLogConfirmation(report.reportId(), rejectedStations));
+    }
+
+    void applyConnections(GatewaySession session, List<ConnectionState> connections) {
+        if (FormatConverter.hasType(GatewayToReplica.EventLogReport.class, session.getGatewayLevel())) {
+            return;
+        }
+        for (ConnectionState connection : connections) {
+            for (String station : connection.stations()) {
+                if (connection.phase().isStarted() && oldGatewaysByStation.size() < MAX_LOGS) {
+                    oldGatewaysByStation.put(station, session.getGatewayId());
+                    discardIfOutdated(station);
+                } else if (!connection.phase().isStarted()) {
+                    oldGatewaysByStation.remove(station, session.getGatewayId());
+                }
+            }
+        }
+        subscribersByGateway.values().forEach(this::sendChanges);
+    }
+
+    void removeGateway(String gateway) {
+        oldGatewaysByStation.values().removeIf(gateway::equals);
     }
 
     void applyAcknowledgement(GatewaySession session) {
@@ -70,12 +98,25 @@ final class EventLogStore {
         }
     }
 
+    private void discardIfOutdated(String station) {
+        EventLog log = logsByStation.get(station);
+        if (log != null && !log.isEmpty() && oldGatewaysByStation.containsKey(station)) {
+            log.discardEvents();
+            renewGeneration(station, log);
+        }
+    }
+
+    /** Makes {@code log} replace the copies of all gateways. */
+    private void renewGeneration(String station, EventLog log) {
+        log.applyUpdate(log.createUpdate(0).withGeneration(log.getGeneration() + 1));
+        subscribersByGateway.values().forEach(subscriber -> subscriber.sender.markChanged(station));
+    }
+
     private void closeGeneration(String station, EventLog log) {
         if (closedGenerationsByStation.getOrDefault(station, 0L) == log.getGeneration()) {
             // The previous claimant has written and relayed nothing, but the writer before it may have discarded its
             // events.
-            log.applyUpdate(log.createUpdate(0).withGeneration(log.getGeneration() + 1));
-            subscribersByGateway.values().forEach(subscriber -> subscriber.sender.markChanged(station));
+            renewGeneration(station, log);
         }
         closedGenerationsByStation.put(station, log.getGeneration());
     }

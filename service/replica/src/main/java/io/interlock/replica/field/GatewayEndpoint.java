@@ -258,8 +258,10 @@ public final class GatewayEndpoint {
             case GatewayToReplica.EventLogReport report -> leader.eventLogs().applyReport(session, report);
             case GatewayToReplica.EventLogAcknowledgement ignored ->
                 leader.eventLogs().applyAcknowledgement(session);
-            case GatewayToReplica.ConnectionReport report ->
+            case GatewayToReplica.ConnectionReport report -> {
                 leader.activeGateways().applyReport(gateway, report);
+                leader.eventLogs().applyConnections(session, report.connections());
+            }
             case GatewayToReplica.ProxyRequest request -> leader.proxyRequests().submitRequest(session, request);
             case GatewayToReplica.ProxyRelease release -> leader.proxyRequests().releaseRequest(release.requestId());
         }
@@ -344,6 +346,7 @@ public final class GatewayEndpoint {
             leadership.diagnoses().logProblems(gatewayId, Map.of());
 
             leadership.activeGateways().removeGateway(gatewayId);
+            leadership.eventLogs().removeGateway(gatewayId);
             leadership
                     .sequencer()
                     .submitTelemetry(new TelemetryBatch(gatewayId, List.of(), List.of(), List.of(), true), () -> {});

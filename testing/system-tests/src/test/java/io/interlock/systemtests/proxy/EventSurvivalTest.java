@@ -5,7 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.testing.KnownBugs;
+import io.interlock.protocol.codec.MessageCodec;
+import io.interlock.protocol.gateway.ConnectionState;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.Framing;
+import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event that the outstation has seen acknowledged reaches the SCADA in order, whatever happens to its gateway. */
@@ -156,6 +165,25 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(scada.received).isEqualTo(events);
     }
 
+    /** A gateway of format level 3 writes no log, so its SCADA may have received later events. */
+    @ParameterizedTest
+    @CsvSource({"3, ACTIVE, 0", "3, STANDBY, 10", "4, ACTIVE, 10"})
+    void eventsDoNotOutliveTheConnectionOfAnOlderGateway(
+            int formatLevel, ConnectionState.Phase phase, int expectedCount) throws IOException {
+        startGateways(PROXY);
+        sendEvents(10);
+        gateways.values().forEach(SimulatedProcess::kill);
+
+        reportConnection("g2", formatLevel, phase);
+        startGateway("g1");
+        runForMs(6_000);
+
+        scada = connectMaster("g1");
+        runForMs(2_000);
+        assertThat(scada.isStarted()).isTrue();
+        assertThat(scada.received).hasSize(expectedCount);
+    }
+
     @Test
     void outstationGetsNoAcknowledgementBeforeTheLeaderHasTheEvent() throws IOException {
         startGateways(PROXY);
@@ -253,6 +281,32 @@ class EventSurvivalTest extends AbstractProxyTest {
                 "known bug 3",
                 () -> assertThat(getState().getPointStatus("EARTH").reading().isUnknown())
                         .isTrue());
+    }
+
+    /** Runs a gateway for 1 s that only reports its connection to the leader. */
+    private void reportConnection(String gateway, int formatLevel, ConnectionState.Phase phase) {
+        SimulatedProcess process = world.startProcess(gateway);
+        var report = new GatewayToReplica.ConnectionReport(List.of(new ConnectionState(List.of("A"), true, phase, 0)));
+        process.createNetwork(new Identity(Identity.Role.GATEWAY, gateway))
+                .connect(
+                        process,
+                        group.getLeader().getGatewayAddress(),
+                        new Identity(Identity.Role.REPLICA, group.getLeader().getId()),
+                        Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES),
+                        new ConnectionHandler() {
+                            @Override
+                            public void onOpen(Connection connection) {
+                                connection.send(MessageCodec.encodeMessage(report, formatLevel));
+                            }
+
+                            @Override
+                            public void onFrame(byte[] payload) {}
+
+                            @Override
+                            public void onClose(String reason) {}
+                        });
+        runForMs(1_000);
+        process.kill();
     }
 
     private void resetActiveConnection() {
