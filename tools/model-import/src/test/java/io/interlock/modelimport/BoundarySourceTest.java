@@ -10,6 +10,7 @@ import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.overlay.Question;
 import io.interlock.modelimport.overlay.Setting;
 import org.junit.jupiter.api.Test;
@@ -126,15 +127,26 @@ class BoundarySourceTest extends ImportTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"ExternalNetworkInjection", "EnergySource", "VsConverter"})
     void rejectsUnconfirmedSharedGroundBehindTheBreakerOfAnInfeed(String sourceClass) {
-        document.addStation("C", "c1", "c2", "c3", "g")
+        assertXmlRefused(buildSharedGroundBehindBreaker(sourceClass), "'Q8'", "'Q52'", "kind");
+    }
+
+    @Test
+    void acceptsUnconfirmedSharedGroundBehindTheClosedBreakerOfAMachine() {
+        String xml = buildSharedGroundBehindBreaker("SynchronousMachine");
+
+        KnownBugs.expectFailure("models-80", () -> assertXmlRefused(xml, "'Q8'"));
+    }
+
+    private String buildSharedGroundBehindBreaker(String sourceClass) {
+        return document.addStation("C", "c1", "c2", "c3", "g")
                 .addEquipment(sourceClass, "infeed", "c1")
                 .addSwitch("Breaker", "Q1", false, "c1", "c2")
                 .addSwitch("Disconnector", "Q9", false, "c2", "c3")
                 .addEquipment("EnergyConsumer", "E", "c3")
                 .addSwitch("Disconnector", "Q8", true, "c2", "g")
                 .addSwitch("Disconnector", "Q52", true, "c3", "g")
-                .addEquipment("Ground", "earth", "g");
-        assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
+                .addEquipment("Ground", "earth", "g")
+                .buildXml();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,19 @@ class AlarmEvidenceTest {
         changeAndScan("Q0", PointValue.CLOSED);
 
         assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesAClearedHoldAlarmAfterAnUnknownReadingBesideAStuckSensor() {
+        addHold();
+        changeAndScan("V", PointValue.LIVE);
+        clearAlarm(AlarmCode.HELD_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.BAD_QUALITY);
+        changeAndScan("V", PointValue.LIVE);
+
+        KnownBugs.expectFailure(
+                "orders-31", () -> assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE));
     }
 
     @Test

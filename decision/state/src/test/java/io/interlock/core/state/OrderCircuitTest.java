@@ -14,6 +14,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +187,36 @@ class OrderCircuitTest extends AbstractOrderTest {
 
         assertThat(submitRelease("T0", false, seenVersion).devices()).isEmpty();
         assertThat(submitRelease("T0", false, withdrawalVersion).devices()).containsExactly("T0");
+    }
+
+    @Test
+    void erasesAnUnseenWithdrawalOfFormatLevel3() {
+        interlock = createInterlock(3);
+        interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
+        long seenVersion = interlock.getState().getVersion();
+        submitRelease("Q1", true, null);
+        interlock.getDecider().decideUpgrade(4);
+
+        SwitchRelease release = submitRelease("Q1", false, seenVersion);
+
+        KnownBugs.expectFailure("orders-19", () -> assertThat(release.devices()).isEmpty());
+    }
+
+    @Test
+    void closesOntoATrippedTieLineWithoutASensor() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addBreaker("A0", "bus", "tie", Position.OPEN)
+                .addBreaker("A1", "bus", "tie", Position.OPEN)
+                .addSource("neighbor", "tie")
+                .buildDefinition());
+        interlock.changePoint("A1", PointValue.CLOSED, PointValue.OPEN);
+
+        String obstacle = OrderRules.findCloseObstacle(
+                interlock.getState(),
+                interlock.getState().getModel().getPoints().requireIndex("A0"));
+
+        KnownBugs.expectFailure("orders-80", () -> assertThat(obstacle).isNotNull());
     }
 
     @Test
