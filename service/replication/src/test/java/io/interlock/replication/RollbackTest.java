@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that is rolled back to an earlier configuration. {@link CommitHistory} fails a test with two histories. */
@@ -15,9 +16,11 @@ class RollbackTest {
     private SimulatedLogCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void formsNoQuorumWithARemovedReplicaAfterACompletedDiskReplacement(boolean isReplacementRestarted) {
+    @CsvSource({"false, ''", "true, ''", "false, r2:7000", "true, r2:7000"})
+    void formsNoQuorumWithARemovedReplicaAfterACompletedDiskReplacement(
+            boolean isReplacementRestarted, String legacyAddress) {
         cluster = new SimulatedLogCluster(1, 3).startAll();
+        cluster.legacyAddresses = List.of(legacyAddress);
         Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
         cluster.runForMs(100);
         cluster.crashReplica("r3");
@@ -132,6 +135,25 @@ class RollbackTest {
         cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
 
         List.of("r1", "r2", "r3").forEach(cluster::startReplica);
+
+        cluster.awaitConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"r1 r2 r3", "r1", "r3"})
+    void recoversWhileANewDiskOfAnOlderReleaseCatchesUp(String restartedIds) {
+        cluster = new SimulatedLogCluster(1, 3).startAll();
+        cluster.runForMs(2_000);
+        assertThat(cluster.getLeader().id).isEqualTo("r1");
+        cluster.crashReplica("r2");
+        cluster.getDisk("r2").replaceFiles(Map.of());
+        cluster.legacyAddresses = List.of("r2:7000");
+        SimulatedLogMember learner = cluster.startReplica("r2");
+        cluster.waitUntil(() -> learner.log.getStatus().commitIndex() > 0);
+        List<String> ids = List.of(restartedIds.split(" ", -1));
+        ids.forEach(cluster::crashReplica);
+
+        ids.forEach(cluster::startReplica);
 
         cluster.awaitConvergence();
     }

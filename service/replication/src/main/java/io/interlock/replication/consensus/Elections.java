@@ -32,7 +32,7 @@ final class Elections {
     private final Quorums quorums;
     private final RandomGenerator random;
     private final BooleanSupplier isLeaderTimeoutExtended;
-    private final WitnessProbes witnessProbes = new WitnessProbes();
+    private final WitnessProbes witnessProbes = new WitnessProbes(Integer.MAX_VALUE);
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
@@ -90,6 +90,7 @@ final class Elections {
         } else if (durableLog.isHardStateDurable()) {
             leaderlessTicks++;
             backoffTicks = Math.max(0, backoffTicks - 1);
+            quorums.probeNewDisks();
             requestPreVotes();
         }
     }
@@ -164,6 +165,7 @@ final class Elections {
 
     void onVote(Peer voter, Vote vote) {
         witnessProbes.onVote(voter, vote);
+        quorums.onVote(voter, vote);
         RequestVote request = campaign;
         if (request != null
                 && vote.isGranted()

@@ -3,7 +3,10 @@ package io.interlock.replication.consensus;
 import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
-import io.interlock.replication.peer.ConsensusMessage.LogSummary;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.Vote;
+import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
@@ -27,6 +30,7 @@ import java.util.function.Predicate;
 final class Quorums {
     private final RaftCore raft;
     private final PeerNetwork network;
+    private final WitnessProbes newDiskProbes = new WitnessProbes(Integer.MAX_VALUE / 2);
     private boolean isSelfSuspect = true;
 
     Quorums(RaftCore raft, PeerNetwork network) {
@@ -107,6 +111,29 @@ final class Quorums {
     }
 
     /**
+     * Asks each member that is connected with a different disk, and whose heartbeats do not describe its log, for a pre-vote.
+     * A disk that has become a voter in a later configuration than this log's refuses it.
+     */
+    void probeNewDisks() {
+        LogPosition lastPosition = raft.getLog().getLastPosition();
+        for (MemberId member : raft.getMembership().listMembers()) {
+            Peer peer = network.findReplica(member.replicaId());
+            if (peer != null
+                    && hasNewDisk(member)
+                    && peer.getState().log() == null
+                    && peer.getState().hasBeenVoter()) {
+                newDiskProbes.requestGrant(
+                        peer,
+                        new RequestVote(VoteKind.PRE_VOTE, /* term= */ 0, lastPosition.index(), lastPosition.term()));
+            }
+        }
+    }
+
+    void onVote(Peer voter, Vote vote) {
+        newDiskProbes.onVote(voter, vote);
+    }
+
+    /**
      * Returns whether a replica that is no voter here, and so refuses no vote, has entries beyond {@code lastPosition}.
      * After a rollback, the configuration here can lack the actual voters.
      */
@@ -145,9 +172,17 @@ final class Quorums {
         if (peer == null || !hasNewDisk(member) || !peer.hasState()) {
             return false;
         }
-        LogSummary log = peer.getState().log();
-        return !peer.getState().hasBeenVoter()
-                || (log != null && !log.lastPosition().isAfter(raft.getLog().getLastPosition()));
+        PeerState state = peer.getState();
+        if (!state.hasBeenVoter()) {
+            return true;
+        }
+        LogPosition lastPosition = raft.getLog().getLastPosition();
+        if (state.log() != null) {
+            return !state.log().lastPosition().isAfter(lastPosition);
+        }
+        // A leader's follower refuses pre-votes, but only a later term can put it ahead of that leader.
+        return !state.isAheadOf(lastPosition)
+                && (raft.isLeader() ? state.term() <= raft.getTerm() : newDiskProbes.hasGrant(peer, lastPosition));
     }
 
     private List<Peer> listConnectedPeers(List<MemberId> members) {

@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
@@ -9,15 +10,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks witnesses of releases up to 3.1.0, whose heartbeats do not describe their log, whether they would vote for another
- * candidate. The question is a pre-vote, which changes no term, and its term only identifies the response.
+ * Asks replicas of releases up to 3.1.0, whose heartbeats do not describe their log, whether they would vote for a given
+ * log. The question is a pre-vote, which changes no term, and its term only identifies the response.
  */
 final class WitnessProbes {
     private final Set<Peer> grantingWitnesses = new HashSet<>();
     private @Nullable RequestVote candidacy;
 
-    /** Counts down from a value that no election reaches. */
-    private int probeTerm = Integer.MAX_VALUE;
+    private int probeTerm;
+
+    /** The terms count down from {@code initialTerm}, which must be far from those of elections and of other instances. */
+    WitnessProbes(int initialTerm) {
+        probeTerm = initialTerm;
+    }
 
     /** Returns whether {@code witness} has granted a pre-vote for the log of {@code request}, and otherwise asks it. */
     boolean requestGrant(Peer witness, RequestVote request) {
@@ -32,6 +37,13 @@ final class WitnessProbes {
         }
         witness.sendMessage(createPreVote(probeTerm, request));
         return false;
+    }
+
+    /** Returns whether {@code witness} has granted the latest pre-vote, and that was for {@code lastPosition}. */
+    boolean hasGrant(Peer witness, LogPosition lastPosition) {
+        return candidacy != null
+                && candidacy.getLastPosition().equals(lastPosition)
+                && grantingWitnesses.contains(witness);
     }
 
     void onVote(Peer witness, Vote vote) {
