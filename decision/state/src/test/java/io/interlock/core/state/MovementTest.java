@@ -21,6 +21,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,6 +100,25 @@ class MovementTest {
         assertThat(getStatus("Q9").lastMovement().omittedCount()).isEqualTo(70);
         interlock.changePoint("Q9", PointValue.CLOSED);
         assertThat(getStatus("Q9").lastMovement().omittedCount()).isZero();
+    }
+
+    @Test
+    void archivesEveryMovementBeyondTheRateLimit() {
+        for (int cycle = 0; cycle < 20; cycle++) {
+            interlock.changePoint("Q9", PointValue.OPEN, PointValue.CLOSED);
+        }
+        // The rate limit admits one movement in 10 s, so a deferred archival would also have finished.
+        for (int step = 0; step < 40; step++) {
+            interlock.advanceTime(10_000);
+            scanGrid();
+        }
+        List<Movement> archived = listArchivedMovements();
+        assertThat(archived.stream()
+                        .mapToLong(movement -> 1 + movement.omittedCount())
+                        .sum())
+                .isEqualTo(40);
+
+        KnownBugs.expectFailure("journal-rate-limit", () -> assertThat(archived).hasSize(40));
     }
 
     @Test
