@@ -9,6 +9,7 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
@@ -54,6 +55,54 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         sendTermination();
         runForMs(1_000);
         assertThat(listReports().getLast().isPending()).isFalse();
+    }
+
+    /** The station terminates with the output pulse. A movement before it accepted the execute is not that of the execute. */
+    @ParameterizedTest
+    @CsvSource({"select, true, true", "select, false, true", "execute, true, true", "confirmation, true, false"})
+    void endsASynchronizingCloseInItsOriginalPositionOnlyAfterItsOwnMovement(
+            String frameBeforeMovement, boolean confirmsExecute, boolean isPending) {
+        station.commandHandler = command -> {
+            boolean isSelect = command.objects().getFirst().isSelect();
+            if (frameBeforeMovement.equals(isSelect ? "select" : "execute")) {
+                sendCloseAndTrip();
+            }
+            if (isSelect || confirmsExecute) {
+                station.confirmRequest(command);
+            }
+        };
+        deliverCommand("A.Q0", Action.CLOSE, true, 0);
+        if (frameBeforeMovement.equals("confirmation")) {
+            sendCloseAndTrip();
+        }
+        sendTermination();
+        runForMs(3_000);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.OPEN);
+        assertThat(listReports().getLast().isPending()).isEqualTo(isPending);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsOnlyASynchronizingClosePendingIfItsTerminationPrecedesACloseAndTrip(boolean synchronize) {
+        deliverCommand("A.Q0", Action.CLOSE, synchronize, 0);
+        sendTermination();
+        sendCloseAndTrip();
+        runForMs(3_000);
+
+        assertThat(listReports().getLast().isPending()).isEqualTo(synchronize);
+    }
+
+    /** The close is an auto-reclose, and the synchronizer still waits. */
+    @Test
+    void keepsASynchronizingClosePendingIfAnAutoRecloseDirectlyFollowsAnEarlyTermination() {
+        deliverCommand("A.Q0", Action.CLOSE, true, 0);
+        sendTermination();
+        moveBreaker(DOUBLE_ON);
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
+        Boolean isPending = listReports().getLast().isPending();
+
+        KnownBugs.expectFailure("early-termination", () -> assertThat(isPending).isTrue());
     }
 
     @ParameterizedTest
@@ -266,6 +315,11 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         station.setReply(AsduType.M_DP_NA_1, 1, doubleState, 0);
         station.sendEvent(AsduType.M_DP_TB_1, 1, doubleState);
         runForMs(1_000);
+    }
+
+    private void sendCloseAndTrip() {
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
     }
 
     private void sendTermination() {

@@ -48,6 +48,10 @@ final class SwitchOperation {
 
     private @Nullable CommandStatus status;
     private BooleanSupplier hasReportedTarget = () -> false;
+
+    /** Restarts at the execute and at its confirmation, because an earlier movement does not show that the execute has acted. */
+    private BooleanSupplier hasReportedTargetSinceExecute = () -> false;
+
     private BooleanSupplier hasPolledSinceExecute = () -> false;
     private boolean isPending;
     private boolean isOperatingTimeOver;
@@ -138,6 +142,7 @@ final class SwitchOperation {
 
     void startHandshake(long nowMs) {
         hasReportedTarget = station.watchPosition(command.device(), isClose());
+        hasReportedTargetSinceExecute = hasReportedTarget;
         evidence = new MovementEvidence(command, station, nowMs);
         station.setValueListener(command.device(), this::applyValue);
         sendActivation(usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
@@ -204,11 +209,19 @@ final class SwitchOperation {
         }
         if (isTermination) {
             endDetector.recordTermination(nowMs);
+            if (command.synchronize()) {
+                // The synchronizer may still be waiting, so a later movement can be an auto-reclose.
+                boolean hasMoved = hasReportedTargetSinceExecute.getAsBoolean();
+                hasReportedTargetSinceExecute = () -> hasMoved;
+            }
             if (provesOperation) {
                 getEvidence().recordTermination();
             }
         } else if (!isSelect && !response.isRejection()) {
             getEvidence().recordExecuteConfirmation(phase == Phase.EXECUTING, nowMs);
+            if (phase == Phase.EXECUTING) {
+                hasReportedTargetSinceExecute = station.watchPosition(command.device(), isClose());
+            }
         }
         boolean isFirstFrame = isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
         if (!response.isRejection()) {
@@ -248,7 +261,7 @@ final class SwitchOperation {
         int position = station.getRawValue(command.device());
         boolean isAtTarget = position == ValueDecoder.toPosition(isClose());
         boolean isTerminated =
-                endDetector.applyPoll(position, sendTimeMs, hasArrived || hasReportedTarget.getAsBoolean());
+                endDetector.applyPoll(position, sendTimeMs, hasArrived || hasReportedTargetSinceExecute.getAsBoolean());
         boolean hasShownTarget = isAtTarget || hasArrived;
         if ((isTerminated && (hasShownTarget || phase == Phase.CONFIRMED)) || (hasShownTarget && isOperatingTimeOver)) {
             phase = Phase.ENDED;
@@ -353,6 +366,7 @@ final class SwitchOperation {
         setPhase(newPhase, nowMs);
         if (newPhase == Phase.EXECUTING) {
             hasPolledSinceExecute = station.watchPolls(command.device());
+            hasReportedTargetSinceExecute = station.watchPosition(command.device(), isClose());
             getEvidence().recordExecute(usesDirectExecute(), nowMs);
         }
         sendRequest(Cause.ACTIVATION, newPhase == Phase.SELECTING ? InformationObject.SELECT : 0);

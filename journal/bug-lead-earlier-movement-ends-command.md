@@ -1,0 +1,25 @@
+# A movement before the execute ended a command that could still act
+
+**Found by** a model-run second reading of `PermitTable.hasEndedInOriginalPosition`.
+
+**How it showed.** In the gateway's simulation, a breaker closed and tripped during the handshake of a synchronizing close, as in an
+auto-reclose. The station then terminated the execute with its output pulse, and a poll showed the breaker open. The gateway reported
+the command as ended while the synchronizer could still close. That report ends the operating window, so an opening that endangers the
+close is accepted (`OpeningTest.commandThatEndedInItsOriginalPositionBlocksNoOpening`).
+
+**Cause.** `SwitchOperation` took any event of the target position since the select as proof that ACTTERM followed the movement.
+
+**Fix.** Only an event after the execute counts, and after its confirmation if the station sends one. For a synchronizing close, it must also precede ACTTERM.
+
+**Still open (early-termination).** At a station that terminates with its pulse, an auto-reclose still ends a synchronizing close if it falls
+between the acceptance and ACTTERM, or if the first poll after ACTTERM shows it. The frames equal those of the command's own close. Distrusting
+them would keep ordinary synchronizing closes pending for 610 s; that was not tried.
+
+**Cost.** If a station reports the target before ACTCON, or after the ACTTERM of a synchronizing close, and the breaker trips before a poll
+shows it, the command stays pending for its operating time: 10 s, or 610 s if it synchronizes.
+
+**Test.** `Iec104PendingCommandTest.endsASynchronizingCloseInItsOriginalPositionOnlyAfterItsOwnMovement` failed in three of its four cases;
+the fourth is the control. `keepsOnlyASynchronizingClosePendingIfItsTerminationPrecedesACloseAndTrip` failed for the synchronizing close.
+`keepsASynchronizingClosePendingIfAnAutoRecloseDirectlyFollowsAnEarlyTermination` is the expected failure.
+
+**Rerun.** There is no script; it was not run on a real cluster.
