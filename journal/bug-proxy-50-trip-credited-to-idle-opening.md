@@ -9,3 +9,4 @@
 - **Cost:** An RTU that carries an opening out only after a later reclose, raises a trip alarm.
 - **Test:** Both cases of `CommissioningTest.openingOfAnOpenBreakerDoesNotVerifyItAfterAReclose` failed without the fix, and
   `ShadowVerificationTest.unconfirmedOpeningOfAnOpenBreakerDoesNotExplainATripAfterAReclose` with a first version that required a confirmation.
+- **Rerun:** The case and its control held, on a real cluster.

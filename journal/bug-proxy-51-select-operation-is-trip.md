@@ -8,3 +8,4 @@
 - **Rejected:** Letting the select explain a movement. It would hide a trip at every RTU while an operator holds a select.
 - **Cost:** At most one more log entry for such a command. Without a termination before the next poll, the opening still counts as a trip.
 - **Test:** Three cases of `ShadowVerificationTest.terminationShowsThatTheOutstationOperatesOnTheSelect` failed without the fix.
+- **Rerun:** The case and its control held, on a real cluster.

@@ -12,3 +12,4 @@
 - **Cost:** A gateway that fails during a suspension loses the events of the last 100 ms and round trip that the SCADA lacks. Changes of listed
   points keep their own protection. After a takeover, a repeated measurement can be older than the SCADA's last one until polls correct it.
 - **Test:** `EventThroughputTest`. Five of its first seven cases failed without the fix.
+- **Rerun:** With 357 events a second at 20, 40 and 100 ms, every sample was fresh and the SCADA got all events. The control held too, on a real cluster.

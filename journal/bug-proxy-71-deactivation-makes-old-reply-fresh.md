@@ -10,3 +10,4 @@
 - **Cost:** The SCADA cannot cancel an interrogation.
 - **Test:** `SystemAsduRelayTest.deactivationDoesNotMakeALateReplyCountForALaterPoll` and `rejectsADeactivationThatTheStationWouldIgnore` failed
   without the fix. They replace two tests that required the relay.
+- **Rerun:** Both variants of proxy-71, its control, and proxy-72 held, on a real cluster.

@@ -8,3 +8,4 @@
   in an ordinary failover.
 - **What remains:** A restarted gateway that starts its connection within those 2 s claims an empty log.
 - **Test:** `EventSurvivalTest.standbyPassesItsCopyToANewLeaderIfTheWriterHasRestarted` failed without the fix.
+- **Rerun:** The case and its control held, on a real cluster.

@@ -7,3 +7,4 @@
 - **Fix:** The leader empties the log, and all copies, when a gateway that writes none reports a started connection.
 - **Cost:** Those events are lost, as in 3.1.0.
 - **Test:** The first case of `EventSurvivalTest.eventsDoNotOutliveTheConnectionOfAnOlderGateway` failed without the fix.
+- **Rerun:** The case and its control held, on a real cluster.

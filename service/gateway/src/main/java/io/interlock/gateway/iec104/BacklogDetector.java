@@ -13,9 +13,14 @@ final class BacklogDetector {
     /** A poll may take 1 s, which includes the transmission of the backlog. */
     private static final long MAX_RESPONSE_DELAY_NS = MILLISECONDS.toNanos(500);
 
+    /** A request that was blocked for less is slow for another reason. */
+    private static final long MIN_BLOCKED_DURATION_NS = MILLISECONDS.toNanos(250);
+
     private static final long SUSPENSION_NS = SECONDS.toNanos(10);
 
     private @Nullable Long firstBlockTimeNs;
+    private @Nullable Long blockingSinceNs;
+    private long blockedDurationNs;
     private long suspensionEndNs;
 
     BacklogDetector(long nowNs) {
@@ -31,11 +36,17 @@ final class BacklogDetector {
     boolean checkBacklog(boolean isBlocking, @Nullable Long requestTimeNs, long nowNs) {
         if (requestTimeNs == null || (firstBlockTimeNs != null && firstBlockTimeNs - requestTimeNs < 0)) {
             firstBlockTimeNs = null;
+            blockedDurationNs = 0;
+        } else if (blockingSinceNs != null) {
+            blockedDurationNs += nowNs - blockingSinceNs;
         }
+        blockingSinceNs = null;
         if (isBlocking && requestTimeNs != null) {
+            blockingSinceNs = nowNs;
             if (firstBlockTimeNs == null) {
                 firstBlockTimeNs = nowNs;
-            } else if (nowNs - firstBlockTimeNs > MAX_RESPONSE_DELAY_NS) {
+            } else if (nowNs - firstBlockTimeNs > MAX_RESPONSE_DELAY_NS
+                    && blockedDurationNs > MIN_BLOCKED_DURATION_NS) {
                 suspensionEndNs = nowNs + SUSPENSION_NS;
             }
         }

@@ -158,7 +158,10 @@ final class DataTransfer {
     Long findOldestRequestTimeNs() {
         Long oldestNs = commands.isSelectOutstanding() ? latestAnsweredSendTimeNs : null;
         for (Poller poller : pollQueue) {
-            if (poller.isOutstanding() && (oldestNs == null || poller.getSendTimeNs() - oldestNs < 0)) {
+            // A poll that a later one has overtaken waits behind no events.
+            if (poller.isOutstanding()
+                    && (latestAnsweredSendTimeNs == null || poller.getSendTimeNs() - latestAnsweredSendTimeNs >= 0)
+                    && (oldestNs == null || poller.getSendTimeNs() - oldestNs < 0)) {
                 oldestNs = poller.getSendTimeNs();
             }
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,32 @@ class EventThroughputTest extends AbstractProxyTest {
         scada = isMasterConnected ? master : connectMaster(getLink().activeGateway());
         runForMs(3_000);
         assertThat(scada.received).isEqualTo(events.subList(Math.max(0, events.size() - 10_000), events.size()));
+    }
+
+    /** No event waits, although the poll of the silent common address 9 stays outstanding. */
+    @Test
+    void silentCommonAddressDoesNotSuspendTheProtectionOfEvents() throws IOException {
+        pointList = pointList.replace("A,EARTH,double,5", "A,EARTH,double,9");
+        outstation.requestInterceptor = request -> {
+            if (request.startsWith("0900", 8)) {
+                Stream.of("6401 0700 0900 000000 14", "0301 1400 0900 030000 01", "6401 0a00 0900 000000 14")
+                        .forEach(outstation.active::sendAsdu);
+            }
+            return request.startsWith("0900", 8);
+        };
+        startGateways(PROXY);
+        gateways.get(getStandbyGateway()).kill();
+        outstation.requestInterceptor = request -> request.startsWith("0900", 8);
+        for (int index = 0; index < 600; index++) {
+            outstation.active.sendAsdu(COUNTER.formatted(index));
+            runForMs(5);
+        }
+        group.getReplicas().forEach(replica -> replica.getProcess().pause());
+
+        IntStream.range(0, 10).forEach(index -> outstation.active.sendAsdu(COUNTER.formatted(index)));
+        runForMs(100);
+
+        assertThat(outstation.active.link.getUnacknowledgedCount()).isGreaterThanOrEqualTo(10);
     }
 
     /** Otherwise a successor could repeat an earlier status without the later one. */
