@@ -2,6 +2,7 @@ package io.interlock.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replication.raft.RaftCore;
 import java.util.ArrayList;
 import java.util.List;
@@ -287,6 +288,25 @@ class FailoverTest {
 
         cluster.waitUntil(() -> cluster.history.getLeaderCount() == 2);
         cluster.awaitConvergence();
+    }
+
+    /** 93 ms is the longest measured collector pause of a replica at 420 stations. */
+    @Test
+    void replacesALeaderDuringItsCollectorPause() {
+        assertThat(countLeadersAfterLeaderPause(30)).isEqualTo(1);
+        long leaderCount = countLeadersAfterLeaderPause(93);
+
+        KnownBugs.expectFailure("known bug 18", () -> assertThat(leaderCount).isEqualTo(1));
+    }
+
+    private static long countLeadersAfterLeaderPause(int pauseMs) {
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember leader = cluster.getLeader();
+        leader.process.pause();
+        cluster.runForMs(pauseMs);
+        leader.process.resume();
+        cluster.awaitConvergence();
+        return cluster.history.getLeaderCount();
     }
 
     @Test
