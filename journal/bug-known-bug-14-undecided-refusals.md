@@ -23,13 +23,36 @@ other traces with silent stations fell by 9 to 21%.
 
 **Tests.** `SilentAreaTest.excludesOnlyTheDispatchedCloseOutsideTheArea` fails without the longer search. `WorkGateTest` holds the permitted counts.
 
+## An undecided overridable rule refused an opening
+
+**Symptom.** At a lowered work limit, `LOAD_INTERRUPTION` or `NETWORK_SPLIT` refused an opening as undecided, where the specification has a note. No recorded request shows it.
+
+**Cause.** The kernel took every rule without a proof as violated.
+
+**Fix.** If the prover reports a work limit for an overridable opening rule, the kernel evaluates the formula itself on the certain and the possible graph (`PlainBounds`).
+
+| Result | Verdict |
+| --- | --- |
+| False in every world | The rule passes |
+| True with the permitted devices all open, or all closed | Refused as before |
+| Otherwise, and an unknown point lies in the uncertain region of an atom | A note |
+| Otherwise | Refused as before |
+
+The logged proof of such a rule is empty, and a follower accepts only a rule with that mark. `DecisionVerifier` treats the note like an undecided reason when it compares refusals.
+
+**Failed attempt.** The bounds over all subsets of the permits alone turned a real violation into a note in seed 310 of `EvaluatorPropertyTest`, and still refused
+an opening that they refuted, because no unknown reading was involved in that rule.
+
+**Cost.** At a work limit, an opening is now permitted with a note even if it violates the rule for a mixed subset of the permits, which the specification allows.
+Such a rule costs up to eight graph searches for each atom; that was not timed. The format of proofs is unchanged.
+
+**Tests.** `SilentAreaTest` (the two `permits...` tests fail without the fix, and five cases keep their refusal), `LogValidityTest.acceptsARefusalWhoseSearchLeftAnOpeningRuleAsANote`.
+`EvaluatorPropertyTest.staysSoundAtEveryWorkLimit` now accepts the note in place of the reason, if a reading is unknown. There is no case on real processes, because no setting lowers the limit.
+
 ## Still open
 
 - **Five requests stay undecided** (`WorkGateTest.leavesRequestsUndecided`). Each closes a switch, and the longer regions do not exclude a dispatched close
   at a silent station under `DISCONNECTOR_IN_TRAVEL`. With 8 million steps the prover found neither a proof nor a violating world, so we do not know whether they are safe.
-- **An undecided overridable rule refuses an opening** (`SilentAreaTest.refusesAnOpeningWhoseOverridableRuleIsUndecided`), where the specification has a note.
-  The test lowers the work limit; no recorded request shows it. The kernel would have to permit without a proof, after checking by itself that an unknown reading is
-  involved and that the plain bounds show no violation, and followers would have to repeat that. It was not built.
 - **The timeout of a repeated search has no step limit,** because `Search.hasEnded` stays true. It was left: an attempt after an ended search checks its hints
   without a limit anyway, so a limit here would add undecided refusals and leave the longest stall as it is. This is from reading, and has no test.
 - **Known bug 30** failed on 2 of 200,000 seeds, and both have the same cause: a conflict under `DISCONNECTOR_IN_TRAVEL` reaches its limit, unless a cache saves work.

@@ -124,9 +124,18 @@ public final class CommandEvaluator {
         Authorization authorization = conflict == null ? judgment.authorization() : null;
         return new Verdict(
                 List.copyOf(reasons),
-                authorization == null ? null : new Verdict.Approval(authorization, search.getCommandProofs()),
+                authorization == null ? null : new Verdict.Approval(authorization, collectProofs(judgment, search)),
                 conflict == null ? listPreemptions(judgment.conflicts(), search) : List.of(),
-                new CommandNotes(state, movement, texts, search).listNotes(modes, reasons));
+                new CommandNotes(state, movement, texts, search).listNotes(modes, reasons, judgment.unprovenRules()));
+    }
+
+    private static Map<ReasonCode, List<Step>> collectProofs(Judgment judgment, ProofSearch search) {
+        if (judgment.unprovenRules().isEmpty()) {
+            return search.getCommandProofs();
+        }
+        Map<ReasonCode, List<Step>> proofs = new TreeMap<>(search.getCommandProofs());
+        judgment.unprovenRules().keySet().forEach(rule -> proofs.put(rule, List.of()));
+        return proofs;
     }
 
     /** Returns the reasons for which closing an earthing switch at {@code node} would be refused. */
@@ -217,6 +226,11 @@ public final class CommandEvaluator {
             return claim.kind() == Claim.Kind.COMMAND_PASSES
                     ? proofs.getOrDefault(claim.rule(), List.of())
                     : search.findProof(claim);
+        }
+
+        @Override
+        public boolean hasReachedWorkLimit(Claim claim) {
+            return List.of().equals(proofs.get(claim.rule()));
         }
 
         @Override

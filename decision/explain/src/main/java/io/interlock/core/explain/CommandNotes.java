@@ -46,8 +46,14 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
     private static final int MAX_OVERDUE_NOTE_COUNT = 8;
     private static final int MAX_FURTHER_OVERDUE_COUNT = 64;
 
-    List<String> listNotes(RuleModes modes, List<Reason> reasons) {
+    List<String> listNotes(RuleModes modes, List<Reason> reasons, Map<ReasonCode, Truth> unprovenRules) {
         List<String> notes = new ArrayList<>(listIgnoredSensors(reasons));
+        unprovenRules.forEach((rule, violation) -> {
+            if (violation == Truth.UNCERTAIN) {
+                notes.add(MessageTemplate.UNDECIDED_RULE_WARNING.formatText(
+                        Map.of("rule", rule.name(), "hazard", Hazards.getHazard(rule))));
+            }
+        });
         if (movement.isOpening()) {
             LocalColoring after = state.colorLocally(movement.device(), false);
             // A bypass and its disconnector form a loop of switches.

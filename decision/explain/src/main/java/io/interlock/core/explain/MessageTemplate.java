@@ -49,6 +49,8 @@ enum MessageTemplate {
             "Warning: {device} is in travel, and this opening may remove its bypass and put it under load. Unknown readings leave that undetermined."),
     HOLD_WARNING(
             "Warning: this opening may remove an earth from {target}. Unknown readings leave that undetermined.{details}"),
+    UNDECIDED_RULE_WARNING(
+            "Warning: too many positions are uncertain to decide {rule}, so this opening could {hazard}."),
     OVERDUE_NOTE(
             "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
     FURTHER_OVERDUE_NOTE("These further permits nearby are past their operating window and still in doubt: {permits}."),
@@ -72,6 +74,11 @@ enum MessageTemplate {
             values[index] = value;
         }
         return values.length == 1 ? values[0] : String.join("", values);
+    }
+
+    /** Returns whether {@code text} starts with the literal text before the first parameter. */
+    boolean matchesPrefix(String text) {
+        return text.startsWith(parts[0]);
     }
 
     boolean hasParameters() {

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Verdict(
         List<Reason> reasons, @Nullable Approval approval, List<Preemption> preemptions, List<String> notes) {
-    /** The kernel's consent, and the proofs that it checked for the command's own rules. */
+    /** Returns whether {@code note} reports an opening rule that a longer search might have found violated. */
+    public static boolean isUndecidedRuleNote(String note) {
+        return MessageTemplate.UNDECIDED_RULE_WARNING.matchesPrefix(note);
+    }
+
+    /** The kernel's consent, and the proofs that it checked for the command's own rules. A rule that passed without one has an empty one. */
     public record Approval(Authorization authorization, Map<ReasonCode, List<Step>> proofs) {}
 
     /** The opening could make the permit {@code permitId} violate {@code code}, or a search could not exclude that. */

@@ -29,6 +29,7 @@ import io.interlock.oracle.OracleColor;
 import io.interlock.oracle.OracleColoring;
 import io.interlock.oracle.TestCommand;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,10 +140,18 @@ class EvaluatorPropertyTest {
             Verdict bounded = new CommandEvaluator(scenario.getState(), scenario.getModes(), ReadingAges.UNAVAILABLE)
                     .withStepLimit(testCase.command().hashCode() & 0x3ff)
                     .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel()));
+            Set<ReasonCode> expected = new HashSet<>(getViolations(scenario.getExpectedCodes(testCase.command())));
+            // An undecided opening rule may become a note, but only with an unknown reading.
+            boolean hasUnknownReading = IntStream.range(
+                            0, testCase.getModel().getPoints().size())
+                    .anyMatch(point -> scenario.getState().getReading(point).isUnknown());
+            expected.removeIf(code -> hasUnknownReading
+                    && code.isOpeningRule()
+                    && bounded.notes().stream()
+                            .anyMatch(note -> Verdict.isUndecidedRuleNote(note) && note.contains(code.name())));
             // At a work limit, an undecided finding may be dropped beside a certain, locked one.
             assertThat(bounded.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED)
-                            || getViolations(getCodes(bounded))
-                                    .containsAll(getViolations(scenario.getExpectedCodes(testCase.command()))))
+                            || getViolations(getCodes(bounded)).containsAll(expected))
                     .isTrue();
             assertConflictsOfOracle(testCase, bounded);
             assertThat(bounded.approval() != null).isEqualTo(bounded.reasons().isEmpty());

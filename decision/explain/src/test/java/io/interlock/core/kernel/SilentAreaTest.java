@@ -7,19 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.explain.Verdict;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.ProofCodec;
 import io.interlock.core.prover.search.ProofSearch;
-import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A silent area that exceeds the ordinary regions of a command.
@@ -60,17 +65,104 @@ class SilentAreaTest {
     }
 
     @Test
-    void refusesAnOpeningWhoseOverridableRuleIsUndecided() {
-        Scenario scenario = createScenario(Position.CLOSED, BREAKER_COUNT - 1);
-        Command opening = Scenario.toCommand(openDevice("FEED"), scenario.getModel());
+    void permitsAnUndecidedOpeningWhoseViolationThePlainBoundsRefute() {
+        Verdict verdict = checkOpeningAtLowLimit(createScenario(Position.CLOSED, BREAKER_COUNT - 1));
 
-        Verdict verdict = scenario.createChecker().withStepLimit(200).checkCommand(opening);
+        assertThat(verdict.reasons()).isEmpty();
+        assertThat(verdict.approval()).isNotNull();
+        assertThat(verdict.notes()).isEmpty();
+    }
 
-        assertThat(scenario.createChecker().checkCommand(opening).reasons()).isEmpty();
+    @Test
+    void permitsAnOpeningWhoseOverridableRuleIsUndecidedWithANote() {
+        Scenario scenario = createScenarioWithTwoPermits().setReading("SENSOR", Reading.STALE);
+
+        Verdict verdict = checkOpeningAtLowLimit(scenario);
+
+        assertThat(verdict.reasons()).isEmpty();
+        assertThat(verdict.approval()).isNotNull();
+        assertThat(verdict.notes())
+                .anyMatch(note -> Verdict.isUndecidedRuleNote(note) && note.contains("LOAD_INTERRUPTION"));
+    }
+
+    @Test
+    void acceptsALoggedOpeningOnlyIfItsUndecidedRuleIsMarked() {
+        Scenario scenario = createScenarioWithTwoPermits().setReading("SENSOR", Reading.STALE);
+        GridModel model = scenario.getModel();
+        Command opening = Scenario.toCommand(openDevice("FEED"), model);
+        SwitchMovement movement = SwitchMovement.of(model, opening);
+        byte[] bytes = ProofCodec.encodeProofs(
+                model,
+                movement,
+                requireNonNull(checkOpeningAtLowLimit(scenario).approval()).proofs());
+        Map<ReasonCode, List<Step>> proofs = ProofCodec.decodeProofs(model, movement, bytes);
+
+        assertThat(scenario.createChecker()
+                        .withLoggedProofs(proofs)
+                        .checkCommand(opening)
+                        .approval())
+                .isNotNull();
+        assertThat(proofs.remove(ReasonCode.LOAD_INTERRUPTION)).isEmpty();
+        assertThat(scenario.createChecker()
+                        .withLoggedProofs(proofs)
+                        .checkCommand(opening)
+                        .approval())
+                .isNull();
+    }
+
+    @Test
+    void refusesAnUndecidedOpeningThatOnlyPermitsMakeUncertain() {
+        Scenario scenario = createScenarioWithTwoPermits().setReading("OUTSIDE", Reading.STALE);
+
+        assertUndecidedLoadInterruption(checkOpeningAtLowLimit(scenario));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PARALLEL", "B1999"})
+    void refusesAnUndecidedOpeningThatViolatesTheRuleWithOrWithoutOnePermit(String device) {
+        Scenario scenario = createScenario(Position.CLOSED, BREAKER_COUNT)
+                .setReading("SENSOR", Reading.STALE)
+                .setReading(device, Reading.CLOSED)
+                .addPermit(openDevice(device), Phase.ISSUED);
+
+        assertThat(checkOpeningAtLowLimit(scenario).reasons())
+                .anyMatch(reason -> reason.code() == ReasonCode.LOAD_INTERRUPTION);
+    }
+
+    @Test
+    void refusesAnUndecidedOpeningWhoseViolationThePlainBoundsProve() {
+        Scenario scenario = createScenario(Position.CLOSED, BREAKER_COUNT);
+        scenario.setReading("SENSOR", Reading.STALE);
+
+        assertUndecidedLoadInterruption(checkOpeningAtLowLimit(scenario));
+    }
+
+    @Test
+    void refusesAnOpeningWhoseLockedRuleIsUndecided() {
+        Scenario scenario = createScenarioWithTwoPermits().setReading("SENSOR", Reading.STALE);
+        scenario.setMode(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED);
+
+        assertUndecidedLoadInterruption(checkOpeningAtLowLimit(scenario));
+    }
+
+    /** Opening FEED interrupts the load only if the first permit is executed, and the second is not. */
+    private static Scenario createScenarioWithTwoPermits() {
+        return createScenario(Position.CLOSED, BREAKER_COUNT)
+                .setReading("PARALLEL", Reading.CLOSED)
+                .addPermit(openDevice("PARALLEL"), Phase.ISSUED)
+                .addPermit(openDevice("B" + (BREAKER_COUNT - 1)), Phase.ISSUED);
+    }
+
+    private static Verdict checkOpeningAtLowLimit(Scenario scenario) {
+        return scenario.createChecker()
+                .withStepLimit(200)
+                .checkCommand(Scenario.toCommand(openDevice("FEED"), scenario.getModel()));
+    }
+
+    private static void assertUndecidedLoadInterruption(Verdict verdict) {
+        assertThat(verdict.approval()).isNull();
         assertThat(verdict.reasons())
-                .allMatch(reason -> reason.undecided() && reason.code().isOpeningRule());
-        KnownBugs.expectFailure(
-                "known bug 14", () -> assertThat(verdict.approval()).isNotNull());
+                .anyMatch(reason -> reason.code() == ReasonCode.LOAD_INTERRUPTION && reason.undecided());
     }
 
     private static List<String> listUnprovenPermits(Scenario scenario, boolean widensRegions) {
@@ -89,6 +181,8 @@ class SilentAreaTest {
                 .addSource("G", "grid")
                 .addBreaker("INSIDE", "n" + BREAKER_COUNT, "end", Position.OPEN)
                 .addLoad("D", "n" + BREAKER_COUNT)
+                .addBreaker("PARALLEL", "grid", "n0", Position.OPEN)
+                .addSensor("SENSOR", "grid")
                 .addBreaker("OUTSIDE", "a", "b", Position.OPEN);
         IntStream.range(0, BREAKER_COUNT)
                 .forEach(index -> builder.addBreaker("B" + index, "n" + index, "n" + (index + 1), Position.CLOSED));

@@ -16,6 +16,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.StepCounter;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
+import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
@@ -29,6 +30,7 @@ import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,7 @@ public final class Kernel {
         List<OutstandingCommand> otherPermits = state.listOtherCommands(command.device(), request.permitId());
         ReasonCode deviceRefusal = checkDevice(movement, otherPermits);
         if (deviceRefusal != null) {
-            return new Judgment(deviceRefusal, List.of(), List.of(), null);
+            return new Judgment(deviceRefusal, List.of(), Map.of(), List.of(), null);
         }
         int status = Status.of(state.getReading(command.device()), otherPermits);
         RuleCheck check =
@@ -69,12 +71,13 @@ public final class Kernel {
                 command.synchronize(),
                 earlier != null && earlier.isFor(model, command) ? earlier : null);
         if (state.isTagged(command.device()) || check.violatesLockedRule(violations, request.modes())) {
-            return new Judgment(null, violations, List.of(), null);
+            return new Judgment(null, violations, Map.of(), List.of(), null);
         }
+        Map<ReasonCode, Truth> unprovenRules = check.removeUndecidedOpeningRules(violations);
         boolean passesRules = violations.stream().allMatch(claim -> check.isWaived(claim, request.waivers()));
         List<Claim> conflicts = new ConflictCheck(check, getIndex(request.modes())).findConflicts();
         if (!passesRules || !conflicts.stream().allMatch(conflict -> conflict.isPreemptedBy(movement))) {
-            return new Judgment(null, violations, conflicts, null);
+            return new Judgment(null, violations, unprovenRules, conflicts, null);
         }
         // The obligations of an opening have other formulas than its own rules.
         if (!movement.isOpening()) {
@@ -83,7 +86,7 @@ public final class Kernel {
                     .forEach((rule, support) ->
                             cache.putEntry(new ProvenFormula(model, command, ~rule.ordinal(), support)));
         }
-        return new Judgment(null, violations, conflicts, new Authorization(request, conflicts, check));
+        return new Judgment(null, violations, unprovenRules, conflicts, new Authorization(request, conflicts, check));
     }
 
     /** Searches for a few missing supports of permits, as each check does, and returns whether more are missing. */
@@ -97,7 +100,7 @@ public final class Kernel {
         List<Claim> violations = check.findViolations(modes, false, null);
         boolean isRefused = check.violatesLockedRule(violations, modes);
         List<Claim> conflicts = isRefused ? List.of() : new ConflictCheck(check, getIndex(modes)).findConflicts();
-        return new Judgment(null, violations, conflicts, null);
+        return new Judgment(null, violations, Map.of(), conflicts, null);
     }
 
     /** Returns one of the {@code commands} of any device that is not proven to respect a hold on the section of {@code node}, or null. */

@@ -5,11 +5,22 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit. It may also throw. */
+/**
+ * The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit, except as
+ * {@link #hasReachedWorkLimit} describes. It may also throw.
+ */
 @FunctionalInterface
 public interface Prover {
     /** Returns a proof of {@code claim}, or an empty list. */
     List<Step> findProof(Claim claim);
+
+    /**
+     * Returns whether the search for {@code claim} ended with neither a proof nor a violating world. That lifts an
+     * overridable opening rule if the kernel finds an unknown reading involved, and no violation on the plain bounds.
+     */
+    default boolean hasReachedWorkLimit(Claim claim) {
+        return false;
+    }
 
     /** Returns an authorization of the command by any kernel, or null. Its proofs whose reads are unchanged are not requested. */
     default @Nullable Authorization findEarlierAuthorization() {

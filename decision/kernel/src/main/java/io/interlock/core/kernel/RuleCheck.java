@@ -8,7 +8,11 @@ import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.Claim.Kind;
 import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.PlainBounds;
+import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.Rule;
@@ -16,10 +20,12 @@ import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +86,33 @@ record RuleCheck(
     boolean violatesLockedRule(List<Claim> violations, RuleModes modes) {
         return violations.stream()
                 .anyMatch(claim -> Rules.getMode(modes, claim.rule(), facts.getModel(), movement) == RuleMode.LOCKED);
+    }
+
+    /**
+     * Removes from {@code violations}, none of which may be LOCKED, each opening rule that the prover left undecided, if the
+     * plain bounds refute it, or if they leave it open and an unknown reading is involved. Returns its value on the bounds.
+     */
+    Map<ReasonCode, Truth> removeUndecidedOpeningRules(List<Claim> violations) {
+        Map<ReasonCode, Truth> valueByRule = new EnumMap<>(ReasonCode.class);
+        for (Claim claim : violations) {
+            if (claim.rule().isOpeningRule() && checker.prover().hasReachedWorkLimit(claim)) {
+                PlainBounds bounds = new PlainBounds(new WorldSet(claim.facts()), checker.traversal());
+                if (bounds.provesFormula(not(claim.formula()))) {
+                    valueByRule.put(claim.rule(), Truth.FALSE);
+                } else if (!isViolatedForUniformPositions(claim) && bounds.involvesUnknownReading(claim.formula())) {
+                    valueByRule.put(claim.rule(), Truth.UNCERTAIN);
+                }
+            }
+        }
+        violations.removeIf(claim -> valueByRule.containsKey(claim.rule()));
+        return valueByRule;
+    }
+
+    /** Tries the plain bounds with the permitted devices all open, and all closed. */
+    private boolean isViolatedForUniformPositions(Claim claim) {
+        return Stream.of(IntSet.of(), IntSets.fromTo(0, facts.getModel().getSwitchCount()))
+                .map(closedDevices -> WorldSet.ofSelection(claim.facts(), new Step.PermitPositions(closedDevices)))
+                .anyMatch(worlds -> new PlainBounds(worlds, checker.traversal()).provesFormula(claim.formula()));
     }
 
     /** An override covers an OVERRIDABLE rule that concerns no further element and depends on no unknown reading. */

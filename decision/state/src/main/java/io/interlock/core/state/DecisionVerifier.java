@@ -10,6 +10,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.Submission;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.prover.topology.SectionSet;
 import io.interlock.core.state.log.EncodedProof;
@@ -136,7 +137,9 @@ public final class DecisionVerifier {
     }
 
     private static boolean isUndecided(EntryContent.Answer answer) {
-        return ((Decision) answer.receipt().reply()).reasons().stream().anyMatch(Reason::undecided);
+        Decision decision = (Decision) answer.receipt().reply();
+        return decision.reasons().stream().anyMatch(Reason::undecided)
+                || decision.notes().stream().anyMatch(Verdict::isUndecidedRuleNote);
     }
 
     private static boolean isLocked(EntryContent.Answer answer) {

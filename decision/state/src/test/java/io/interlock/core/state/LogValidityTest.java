@@ -101,8 +101,29 @@ class LogValidityTest {
                 .isNotNull();
     }
 
+    @Test
+    void acceptsARefusalWhoseSearchLeftAnOpeningRuleAsANote() {
+        InterlockState predecessor = interlock.getState().copy();
+        assertThat(interlock.requestPermit("alice", "feeder", OPEN).reasons())
+                .extracting(Reason::code)
+                .containsExactly(ReasonCode.LOAD_INTERRUPTION);
+        List<Reason> reasons = List.of(Reason.of(ReasonCode.NETWORK_SPLIT, "split"));
+        String note =
+                "Warning: too many positions are uncertain to decide LOAD_INTERRUPTION, so this opening could interrupt supply.";
+
+        assertThat(verifyAsRefusal(predecessor, reasons, List.of(note), SafetyChecker.EVALUATOR_VERSION))
+                .isNull();
+        assertThat(verifyAsRefusal(predecessor, reasons, List.of("Warning: other"), SafetyChecker.EVALUATOR_VERSION))
+                .isNotNull();
+    }
+
     /** Verifies the last decision with its result replaced by a refusal for {@code reasons}. */
     private String verifyAsRefusal(InterlockState predecessor, List<Reason> reasons, Integer evaluatorVersion) {
+        return verifyAsRefusal(predecessor, reasons, List.of(), evaluatorVersion);
+    }
+
+    private String verifyAsRefusal(
+            InterlockState predecessor, List<Reason> reasons, List<String> notes, Integer evaluatorVersion) {
         LogEntry entry = interlock.getLastEntry();
         Receipt receipt = ((EntryContent.Answer) entry.content()).receipt();
         Decision decision = (Decision) receipt.reply();
@@ -112,7 +133,7 @@ class LogValidityTest {
                 decision.networkVersion(),
                 null,
                 reasons,
-                List.of(),
+                notes,
                 false,
                 decision.wallTimeMs(),
                 decision.user(),

@@ -164,6 +164,11 @@ public final class ProofCache {
         }
 
         @Override
+        public boolean hasReachedWorkLimit(Claim claim) {
+            return search.hasReachedWorkLimit(claim);
+        }
+
+        @Override
         public long getCheckStepLimit() {
             return offered.stepLimit();
         }

@@ -236,6 +236,11 @@ public final class ProofSearch implements Prover {
         return !(getSolution(claim) instanceof Solution.Witness);
     }
 
+    @Override
+    public boolean hasReachedWorkLimit(Claim claim) {
+        return solutions.get(claim) instanceof Solution.Undecided;
+    }
+
     /** Returns the proofs of the command's own rules. */
     public Map<ReasonCode, List<Step>> getCommandProofs() {
         return commandProofs;
