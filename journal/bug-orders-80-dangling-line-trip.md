@@ -3,7 +3,8 @@
 - **Found by:** The model-run test of the fixes of imports and orders.
 - **Symptom:** As in orders-40.
 - **Cause:** The import reduces a dangling line to a source, and the fix needed a branch.
-- **Fix:** The node of a source counts too if its zone has a sensor that does not read live.
-- **Cost:** Without any sensor, such a tie cannot be told from a busbar with a source, and is not covered (`closesOntoATrippedTieLineWithoutASensor`).
-- **Test:** `OrderCircuitTest.refusesToCloseOntoATieLineWithATripUnlessItReadsLive` failed without the fix, and passes with it.
+- **Fix:** A source with at most two breakers and no live sensor counts as a circuit end. A first fix also required a sensor, and the case,
+  which has none, still failed.
+- **Cost:** Between two such sources, a tripped breaker needs its release before an order closes the parallel one.
+- **Test:** `OrderCircuitTest.refusesToCloseOntoATrippedTieLineWithoutASensor` failed without the fix, and passes with it.
 - **Rerun:** The case and its control held on a real cluster, in one run each.

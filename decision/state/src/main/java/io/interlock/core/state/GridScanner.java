@@ -59,7 +59,7 @@ public final class GridScanner {
                     station.id(),
                     scan.scanLoads(previous, evidence),
                     scan.scanHolds(previous, previousEvidence),
-                    scan.scanEarths(previous),
+                    scan.scanEarths(previous, previousEvidence),
                     scan.scanSensors(previous),
                     scan.hasLifeCycle ? linkScan.scanStation(previous) : List.of(),
                     scan.hasLifeCycle ? linkScan.scanFreshness(previous) : List.of(),
@@ -113,6 +113,9 @@ public final class GridScanner {
         return ids.stream().filter(id -> !removedSet.contains(id)).toList();
     }
 
+    /** An earthing switch that may be closed, or a portable earth. {@code isApplied} if that is certain. */
+    private record Earth(String id, int node, boolean isSwitch, boolean isApplied) {}
+
     private final class Scan {
         final List<AlarmChange> alarms = new ArrayList<>();
         final boolean hasLifeCycle;
@@ -141,25 +144,54 @@ public final class GridScanner {
                 return LiveEvidence.NONE;
             }
 
-            Set<String> previousSensorHolds = new HashSet<>(previous.sensorHolds());
+            List<String> subjects = new ArrayList<>();
+            ObjIntConsumer<String> subjectCollector = collectBackFeeds(previous.backFedSubjects(), subjects);
+            listTags(station, TagKind.HOLD)
+                    .forEach(hold -> subjectCollector.accept(hold.id(), state.findTagTarget(hold)));
+            listEarths(station).stream()
+                    .filter(earth ->
+                            earth.isApplied() || previous.backFedSubjects().contains(earth.id()))
+                    .forEach(earth -> subjectCollector.accept(earth.id(), earth.node()));
+            List<String> loads = new ArrayList<>();
+            visitCustomers(station, collectBackFeeds(previous.backFedLoads(), loads));
+            return new LiveEvidence(subjects, loads);
+        }
 
-            List<String> sensorHolds = new ArrayList<>();
-            for (Tag hold : listTags(station, TagKind.HOLD)) {
-                int node = state.findTagTarget(hold);
-
-                if (previousSensorHolds.contains(hold.id()) ? !grid.readsDead(node) : grid.reachesLiveSensor(node)) {
-                    sensorHolds.add(hold.id());
-                }
-            }
-            List<String> backFedLoads = new ArrayList<>();
-            visitCustomers(station, (id, node) -> {
-                if (previous.backFedLoads().contains(id)
+        /** Returns a visitor that adds an id to {@code ids} from its node's back-feed until a source or a dead sensor ends that. */
+        private ObjIntConsumer<String> collectBackFeeds(List<String> previousIds, List<String> ids) {
+            return (id, node) -> {
+                if (previousIds.contains(id)
                         ? !grid.reachesSource(node) && !grid.readsDead(node)
                         : !grid.mayReachSource(node) && grid.reachesLiveSensor(node)) {
-                    backFedLoads.add(id);
+                    ids.add(id);
                 }
-            });
-            return new LiveEvidence(sensorHolds, backFedLoads);
+            };
+        }
+
+        /** Returns whether {@code node} is live for another cause than the back-feed of {@code id} that is already known. */
+        private boolean hasNewSupply(String id, int node, LiveEvidence previous) {
+            return grid.reachesSource(node)
+                    || (grid.reachesLiveSensor(node)
+                            && !previous.backFedSubjects().contains(id));
+        }
+
+        /** Lists the earthing switches that may be closed, and then the portable earths. */
+        private List<Earth> listEarths(StationFindings station) {
+            Stream<Earth> switches = getPoints(station)
+                    .intStream()
+                    .filter(point -> model.isSwitch(point)
+                            && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH
+                            && topology.getReading(point) != Reading.OPEN)
+                    .mapToObj(point -> new Earth(
+                            model.getPoints().getId(point),
+                            model.getNode1(point),
+                            true,
+                            topology.getReading(point) == Reading.CLOSED));
+            return Stream.concat(
+                            switches,
+                            listTags(station, TagKind.PORTABLE_EARTH).stream()
+                                    .map(tag -> new Earth(tag.id(), state.findTagTarget(tag), false, true)))
+                    .toList();
         }
 
         /** Passes the id and the node of each customer of {@code station} to {@code visitor}. */
@@ -199,17 +231,13 @@ public final class GridScanner {
             for (Tag hold : listTags(previous, TagKind.HOLD)) {
                 int node = state.findTagTarget(hold);
                 boolean wasDead = previouslyDead.contains(hold.id());
-                if (grid.isDead(node) || (wasDead && !grid.isLive(node))) {
+                if (wasDead && hasNewSupply(hold.id(), node, previousEvidence)) {
+                    energized.add(hold);
+                } else if (wasDead || grid.isDead(node)) {
                     dead.add(hold.id());
                 }
                 if (!grid.isProvenDead(node)) {
                     notDead.add(hold.id());
-                }
-                if (wasDead
-                        && (grid.reachesSource(node)
-                                || (grid.reachesLiveSensor(node)
-                                        && !previousEvidence.sensorHolds().contains(hold.id())))) {
-                    energized.add(hold);
                 }
             }
             retainSubjects(AlarmCode.HELD_SECTION_LIVE, previous.station(), notDead);
@@ -232,51 +260,32 @@ public final class GridScanner {
                     + hold.owners().getFirst();
         }
 
-        List<String> scanEarths(StationFindings previous) {
+        List<String> scanEarths(StationFindings previous, LiveEvidence previousEvidence) {
             Set<String> previouslyLive = new HashSet<>(previous.liveEarths());
-            List<String> switches = new ArrayList<>();
+            List<String> live = new ArrayList<>();
             List<String> notDead = new ArrayList<>();
-            IntList points = getPoints(previous);
-            for (int index = 0; index < points.size(); index++) {
-                int point = points.getInt(index);
-                if (model.isSwitch(point) && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH) {
-                    String id = model.getPoints().getId(point);
-                    Reading reading = topology.getReading(point);
-                    int node = model.getNode1(point);
-                    if (reading != Reading.OPEN && !grid.isProvenDead(node)) {
-                        notDead.add(id);
-                    }
-                    if (previouslyLive.contains(id)
-                            ? reading != Reading.OPEN && !hasTurnedDead(node)
-                            : reading == Reading.CLOSED && grid.isLive(node)) {
-                        switches.add(id);
-                    }
+            List<String> energizedSwitches = new ArrayList<>();
+            List<String> energizedTags = new ArrayList<>();
+            for (Earth earth : listEarths(previous)) {
+                boolean wasLive = previouslyLive.contains(earth.id());
+                if (!wasLive && earth.isApplied() && hasNewSupply(earth.id(), earth.node(), previousEvidence)) {
+                    (earth.isSwitch() ? energizedSwitches : energizedTags).add(earth.id());
+                    live.add(earth.id());
+                } else if (wasLive && !grid.isDead(earth.node())) {
+                    live.add(earth.id());
+                }
+                if (!grid.isProvenDead(earth.node())) {
+                    notDead.add(earth.id());
                 }
             }
-            List<String> tags = listTags(previous, TagKind.PORTABLE_EARTH).stream()
-                    .filter(tag -> previouslyLive.contains(tag.id())
-                            ? !hasTurnedDead(state.findTagTarget(tag))
-                            : grid.isLive(state.findTagTarget(tag)))
-                    .map(Tag::id)
-                    .toList();
-            List<String> live = Stream.concat(switches.stream(), tags.stream()).toList();
-            listTags(previous, TagKind.PORTABLE_EARTH).stream()
-                    .filter(tag -> !grid.isProvenDead(state.findTagTarget(tag)))
-                    .map(Tag::id)
-                    .forEach(notDead::add);
             retainSubjects(AlarmCode.EARTHED_SECTION_LIVE, previous.station(), notDead);
             raiseAlarm(
                     AlarmCode.EARTHED_SECTION_LIVE,
                     previous,
-                    subtractIds(switches, previous.liveEarths()),
-                    subtractIds(tags, previous.liveEarths()),
+                    energizedSwitches,
+                    energizedTags,
                     "These earths are on a live section.");
             return live;
-        }
-
-        /** Less than a proof suffices for the next energization to raise an alarm anew. */
-        private boolean hasTurnedDead(int node) {
-            return grid.isDead(node) && grid.readsDead(node);
         }
 
         List<String> scanSensors(StationFindings previous) {

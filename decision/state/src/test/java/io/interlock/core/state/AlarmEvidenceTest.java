@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The readings and baselines that raise and end an alarm.
@@ -97,6 +98,38 @@ class AlarmEvidenceTest {
 
         KnownBugs.expectFailure(
                 "orders-31", () -> assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesAClearedEarthAlarmAgainWhenASourceReachesItsUnknownSensors(boolean isBackFed) {
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        interlock.changePoint("Q8", PointValue.CLOSED);
+        interlock.changePoint("Q0", isBackFed ? PointValue.OPEN : PointValue.CLOSED);
+        changeAndScan("V", PointValue.LIVE);
+        interlock.changePoint("V", PointValue.BAD_QUALITY);
+        changeAndScan("Q0", PointValue.OPEN);
+        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+
+        changeAndScan("Q0", PointValue.CLOSED);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.EARTHED_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesTheAlarmOfAHoldThatWasSwitchedOffAndOnWhileItsSensorsWereUnknown() {
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        interlock.changePoint("V", PointValue.LIVE);
+        interlock.changePoint("Q0", PointValue.CLOSED);
+        addHold();
+        scanGrid();
+        interlock.changePoint("V", PointValue.BAD_QUALITY);
+        changeAndScan("Q0", PointValue.OPEN);
+
+        changeAndScan("V", PointValue.LIVE);
+        changeAndScan("Q0", PointValue.CLOSED);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
     }
 
     @Test

@@ -86,6 +86,7 @@ class OrderCircuitTest extends AbstractOrderTest {
                 .addBreaker("A0", "bus", "near", Position.OPEN)
                 .addBreaker("A1", "bus", "near", Position.OPEN)
                 .addSensor("V", "near")
+                .addSensor("W", "bus")
                 .addSource("neighbor", sourceNode, "grid");
         if (sourceNode.equals("far")) {
             network.addLine("L", "near", "far");
@@ -93,6 +94,7 @@ class OrderCircuitTest extends AbstractOrderTest {
         interlock = new TestInterlock(network.buildDefinition());
         interlock.changePoint("A1", PointValue.CLOSED, PointValue.OPEN);
         interlock.changePoint("V", PointValue.DEAD);
+        interlock.changePoint("W", PointValue.LIVE);
         Request.Command step = createStep(startClosing("A0"), "A0", Action.CLOSE);
         assertRejected("alice", step, "A1 at A has tripped");
 
@@ -203,7 +205,7 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
-    void closesOntoATrippedTieLineWithoutASensor() {
+    void refusesToCloseOntoATrippedTieLineWithoutASensor() {
         interlock = new TestInterlock(new TestNetworkBuilder()
                 .addSource("G", "bus")
                 .addBreaker("A0", "bus", "tie", Position.OPEN)
@@ -216,7 +218,7 @@ class OrderCircuitTest extends AbstractOrderTest {
                 interlock.getState(),
                 interlock.getState().getModel().getPoints().requireIndex("A0"));
 
-        KnownBugs.expectFailure("orders-80", () -> assertThat(obstacle).isNotNull());
+        assertThat(obstacle).contains("A1 at A has tripped");
     }
 
     @Test

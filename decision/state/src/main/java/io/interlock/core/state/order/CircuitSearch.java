@@ -39,7 +39,7 @@ public final class CircuitSearch {
         this.topology = topology;
         model = topology.getModel();
         adjacency = model.getAdjacency();
-        isSupplied = isKnownEnergized.or(node -> !model.getNodeSources(node).isEmpty());
+        isSupplied = isKnownEnergized.or(this::hasSource);
     }
 
     /** Returns the terminals of the circuits that have {@code device} at one of their ends. */
@@ -56,12 +56,15 @@ public final class CircuitSearch {
     OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
         IntPredicate isOther = other -> other != device;
         for (int terminal : getTerminals(device).toArray()) {
+            IntSet zone = findUnprovenSourceZone(terminal, isOther);
+            IntStream ends = IntStream.concat(
+                    collectUnsuppliedNodes(IntStream.of(terminal), isOther, false, new IntOpenHashSet())
+                            .intStream()
+                            .filter(this::isCircuitTerminal),
+                    zone.intStream().filter(this::hasBranch));
             OptionalInt restricted = IntStream.concat(
-                            collectUnsuppliedNodes(IntStream.of(terminal), isOther, false, new IntOpenHashSet())
-                                    .intStream()
-                                    .filter(this::isCircuitTerminal),
-                            findUnprovenSourceZone(terminal, isOther))
-                    .flatMap(node -> findEndSwitches(node, isRestricted))
+                            ends.flatMap(node -> findEndSwitches(node, isRestricted)),
+                            findTieBreakers(zone).filter(isRestricted))
                     .findFirst();
             if (restricted.isPresent()
                     && searchNodes(
@@ -144,11 +147,10 @@ public final class CircuitSearch {
     }
 
     /**
-     * Returns the ends of branches that {@code terminal} may reach without a breaker, if that zone has a source but no live sensor. The source of
-     * a tie line or generator bay is switched outside the model, so it proves no supply. Beside a sensor, the node
-     * of the source counts as such an end, because an import may reduce a tie line to it.
+     * Returns the nodes that {@code terminal} may reach without a breaker, if they have a source but no live sensor. The source of
+     * a tie line or generator bay is switched outside the model, so it proves no supply.
      */
-    private IntStream findUnprovenSourceZone(int terminal, IntPredicate isIncluded) {
+    private IntSet findUnprovenSourceZone(int terminal, IntPredicate isIncluded) {
         IntSet zone = new IntLinkedOpenHashSet();
         boolean isLive = searchNodes(
                 terminal,
@@ -157,14 +159,19 @@ public final class CircuitSearch {
                         .and(device -> !model.getSwitchKind(device).isLoadBreaking()),
                 this::hasLiveSensor,
                 zone);
-        IntPredicate hasSource = node -> !model.getNodeSources(node).isEmpty();
-        if (isLive || zone.intStream().noneMatch(hasSource)) {
-            return IntStream.empty();
-        }
-        boolean hasSensor = zone.intStream()
-                .flatMap(node -> model.getShuntPoints(node).intStream())
-                .anyMatch(point -> !model.isSwitch(point));
-        return zone.intStream().filter(node -> hasBranch(node) || (hasSensor && hasSource.test(node)));
+        return !isLive && zone.intStream().anyMatch(this::hasSource) ? zone : IntSet.of();
+    }
+
+    /** An import may reduce a tie line to a source. Returns the breakers at such an end, except those of other circuits. */
+    private IntStream findTieBreakers(IntSet zone) {
+        return zone.intStream()
+                .filter(this::hasSource)
+                .flatMap(this::findCircuitEndNodes)
+                .flatMap(node -> getSwitches(node).filter(device -> isSharedEndBreaker(device, node)));
+    }
+
+    private boolean hasSource(int node) {
+        return !model.getNodeSources(node).isEmpty();
     }
 
     /** Returns the switches that {@code isIncluded} at the circuit end with {@code terminal}. */
