@@ -11,5 +11,6 @@
   successor would repeat without the later one. Without `BacklogDetector`, four cases above k frames for each round trip stayed stale.
 - **Cost:** A gateway that fails during a suspension loses the events of the last 100 ms and round trip that the SCADA lacks. Changes of listed
   points keep their own protection. After a takeover, a repeated measurement can be older than the SCADA's last one until polls correct it.
-- **Test:** `EventThroughputTest`. Five of its first seven cases failed without the fix.
+- **Test:** `EventThroughputTest`. Five of its first seven cases failed without the fix. `losesTheLastEventsOfABacklogWithItsGateway` shows the cost,
+  and is expected to fail.
 - **Rerun:** With 357 events a second at 20, 40 and 100 ms, every sample was fresh and the SCADA got all events. The control held too, on a real cluster.

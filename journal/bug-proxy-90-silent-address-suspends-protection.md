@@ -5,3 +5,4 @@
 - **Cause:** `BacklogDetector` took two brief waits for the leader during one long poll for a backlog.
 - **Fix:** The waits must add up to 250 ms, and a poll that a later one has overtaken does not count.
 - **Test:** `EventThroughputTest.silentCommonAddressDoesNotSuspendTheProtectionOfEvents` failed without the fix.
+- **Rerun:** On a real cluster, four crashes lost no event.

@@ -264,6 +264,25 @@ class EventSurvivalTest extends AbstractProxyTest {
         KnownBugs.expectFailure("known bug 10", () -> assertThat(scada.received).containsAll(events));
     }
 
+    @Test
+    void losesTheEventsIfTheRestartedWriterStartsBeforeTheStandbyHasPassedItsCopy() throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(10);
+        String first = getLink().activeGateway();
+        outstation.findSession(getStandbyGateway()).connection.close("test");
+        world.partition(getStandbyGateway(), "rtu");
+
+        group.getLeader().cutPower();
+        gateways.get(first).kill();
+        startGateway(first);
+        runForMs(10_000);
+        scada = connectMaster(first);
+        runForMs(2_000);
+
+        assertThat(scada.isStarted()).isTrue();
+        KnownBugs.expectFailure("proxy-73", () -> assertThat(scada.received).containsAll(events));
+    }
+
     /** The outstation answers polls from a cache that never catches up. */
     @Test
     void believesACacheAfterLosingAnEventThatT2HasForced() throws IOException {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import java.io.IOException;
 import java.util.List;
@@ -85,6 +86,31 @@ class EventThroughputTest extends AbstractProxyTest {
         runForMs(100);
 
         assertThat(outstation.active.link.getUnacknowledgedCount()).isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void losesTheLastEventsOfABacklogWithItsGateway() throws IOException {
+        startGateways(PROXY);
+        sendEventsWhileFresh(COUNTER, 100, 357);
+        String lastEvent = COUNTER.formatted(1_000_000);
+        for (int index = 0; index < 1_000; index++) {
+            outstation.active.sendAsdu(COUNTER.formatted(index));
+            runForMs(2);
+        }
+        LinkEnd connection = outstation.active;
+        group.getReplicas().forEach(replica -> world.partition(getLink().activeGateway(), replica.getId()));
+        IntStream.range(0, 20).forEach(index -> connection.sendAsdu(lastEvent));
+        runForMs(20);
+        assertThat(connection.link.getUnacknowledgedCount()).isLessThan(8);
+
+        gateways.get(getLink().activeGateway()).kill();
+        runForMs(6_000);
+        scada = connectMaster(getLink().activeGateway());
+        runForMs(5_000);
+
+        assertThat(scada.received).isNotEmpty();
+        KnownBugs.expectFailure(
+                "known bug 10", () -> assertThat(scada.received.getLast()).isEqualTo(lastEvent));
     }
 
     /** Otherwise a successor could repeat an earlier status without the later one. */
