@@ -128,17 +128,7 @@ class DegradedReplicaTest {
     @ValueSource(strings = {"", "r3:7000", "r3:7001", "r3:7000 r3:7001"})
     void prefersTheSuccessorOfAReplacedHostAfterEachRestart(String legacyAddresses) {
         cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
-        cluster.crashReplica("r3");
-        SimulatedStorage oldDisk = new SimulatedStorage(1);
-        oldDisk.replaceFiles(cluster.getDisk("r3").copyFiles());
-        cluster.getDisk("r3").replaceFiles(Map.of());
-        cluster.startReplica("r3", "r3:7001");
-        cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
-        cluster.awaitConvergence();
-        SimulatedLogMember oldHost = new SimulatedLogMember(
-                cluster,
-                ReplicationSettings.of("r3", "r3:7000", Map.of("r1", "r1:7000", "r2", "r2:7000", "r3", "r3:7000")),
-                oldDisk);
+        SimulatedLogMember oldHost = replaceAndRestartHost();
 
         for (String id : List.of("r2", "r3", "r1", "r2", "r1", "r3")) {
             cluster.runForMs(500);
@@ -148,5 +138,36 @@ class DegradedReplicaTest {
             cluster.startReplica(id, id.equals("r3") ? "r3:7001" : SimulatedLogCluster.formatAddress(id));
             cluster.waitUntil(() -> cluster.listLiveReplicas().stream().allMatch(SimulatedLogMember::isClean));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "r3:7000"})
+    void admitsANewDiskAtTheRegisteredAddressWhileAReplacedHostRuns(String legacyAddress) {
+        cluster.legacyAddresses = List.of(legacyAddress);
+        SimulatedLogMember oldHost = replaceAndRestartHost();
+        cluster.crashReplica("r3");
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        cluster.runForMs(1_000);
+
+        SimulatedLogMember successor = cluster.startReplica("r3", "r3:7001");
+
+        cluster.waitUntil(successor::isClean);
+        cluster.awaitConvergence();
+        assertThat(oldHost.isReady()).isFalse();
+    }
+
+    /** Moves r3 to the address r3:7001 with an empty disk, then starts and returns its old host. */
+    private SimulatedLogMember replaceAndRestartHost() {
+        cluster.crashReplica("r3");
+        SimulatedStorage oldDisk = new SimulatedStorage(1);
+        oldDisk.replaceFiles(cluster.getDisk("r3").copyFiles());
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        cluster.startReplica("r3", "r3:7001");
+        cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
+        cluster.awaitConvergence();
+        return new SimulatedLogMember(
+                cluster,
+                ReplicationSettings.of("r3", "r3:7000", Map.of("r1", "r1:7000", "r2", "r2:7000", "r3", "r3:7000")),
+                oldDisk);
     }
 }

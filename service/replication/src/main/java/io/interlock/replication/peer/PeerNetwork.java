@@ -143,7 +143,10 @@ public final class PeerNetwork {
             return null;
         }
         if (previous != null && previous.getBootNonce() != hello.bootNonce()) {
-            if (previous.isResponsive() && !previous.isSupersededBy(hello) && !isReplacedInLog(previous, hello)) {
+            if (previous.isResponsive()
+                    && !previous.isSupersededBy(hello)
+                    && !isReplacedInLog(previous, hello)
+                    && !isReplacedByAddress(previous, hello)) {
                 return null;
             }
             closePeer(previous, "the peer has restarted or was replaced");
@@ -165,12 +168,23 @@ public final class PeerNetwork {
     private boolean isReplacedInLog(Peer previous, PeerFrame.Hello hello) {
         PeerState state = previous.getState();
         return (state.log() == null || hello.lastPosition().equals(LogPosition.ORIGIN))
-                && state.hasBeenVoter()
-                && !state.isAheadOf(lastPosition.get())
-                && !membership.contains(previous.getMemberId())
+                && isFormerVoter(previous)
                 && membership
                         .voters()
                         .contains(new MemberId(previous.getMemberId().replicaId(), hello.diskId()));
+    }
+
+    /** A new disk has no log that could supersede a replaced host, so only the registered address identifies it. */
+    private boolean isReplacedByAddress(Peer previous, PeerFrame.Hello hello) {
+        return hello.address().equals(addresses.get(previous.getMemberId().replicaId()))
+                && !hello.address().equals(previous.getAddress())
+                && isFormerVoter(previous);
+    }
+
+    /** Returns false if {@code peer} is ahead of this log, whose configuration may then be rolled back. */
+    private boolean isFormerVoter(Peer peer) {
+        PeerState state = peer.getState();
+        return state.hasBeenVoter() && !state.isAheadOf(lastPosition.get()) && !membership.contains(peer.getMemberId());
     }
 
     void closePeer(Peer peer, String reason) {
