@@ -10,7 +10,6 @@ import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.overlay.Question;
 import io.interlock.modelimport.overlay.Setting;
 import org.junit.jupiter.api.Test;
@@ -125,16 +124,9 @@ class BoundarySourceTest extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ExternalNetworkInjection", "EnergySource", "VsConverter"})
+    @ValueSource(strings = {"ExternalNetworkInjection", "EnergySource", "VsConverter", "SynchronousMachine"})
     void rejectsUnconfirmedSharedGroundBehindTheBreakerOfAnInfeed(String sourceClass) {
         assertXmlRefused(buildSharedGroundBehindBreaker(sourceClass), "'Q8'", "'Q52'", "kind");
-    }
-
-    @Test
-    void acceptsUnconfirmedSharedGroundBehindTheClosedBreakerOfAMachine() {
-        String xml = buildSharedGroundBehindBreaker("SynchronousMachine");
-
-        KnownBugs.expectFailure("models-80", () -> assertXmlRefused(xml, "'Q8'"));
     }
 
     private String buildSharedGroundBehindBreaker(String sourceClass) {

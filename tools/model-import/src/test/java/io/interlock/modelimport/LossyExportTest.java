@@ -59,13 +59,13 @@ class LossyExportTest extends ImportTestBase {
 
     @ParameterizedTest
     @CsvSource({
-        "Disconnector, grounded, false, n3, DISCONNECTOR, true",
-        "GroundDisconnector, grounded, false, m1, EARTHING_SWITCH, true",
-        "Disconnector, grounded, true, y, DISCONNECTOR, true",
-        "Disconnector, x, true, n3, DISCONNECTOR, true",
-        "GroundDisconnector, x, true, n3, EARTHING_SWITCH, false",
-        "Disconnector, x, true, y, DISCONNECTOR, true",
-        "Disconnector, x, false, n3, DISCONNECTOR, true"
+        "Disconnector, grounded, false, n3, DISCONNECTOR, true, true",
+        "GroundDisconnector, grounded, false, m1, EARTHING_SWITCH, true, false",
+        "Disconnector, grounded, true, y, DISCONNECTOR, true, true",
+        "Disconnector, x, true, n3, DISCONNECTOR, true, true",
+        "GroundDisconnector, x, true, n3, EARTHING_SWITCH, false, false",
+        "Disconnector, x, true, y, DISCONNECTOR, true, true",
+        "Disconnector, x, false, n3, DISCONNECTOR, true, false"
     })
     void neverImportsSwitchOnSharedEarthAsPlainDisconnector(
             String otherClass,
@@ -73,7 +73,8 @@ class LossyExportTest extends ImportTestBase {
             boolean hasGround,
             String node,
             SwitchKind kind,
-            boolean isUnconfirmed) {
+            boolean isUnconfirmed,
+            boolean isRejectedBesideSource) {
         document.addSwitch("Breaker", "Q3", false, "m1", "y")
                 .addEquipment("EnergyConsumer", "F", "y")
                 .addSwitch(otherClass, "Q51", true, earthNode, "n2")
@@ -81,7 +82,11 @@ class LossyExportTest extends ImportTestBase {
         if (hasGround) {
             document.addEquipment("Ground", "earth", earthNode);
         }
-        Switch device = getSwitch(importXml(document.buildXml()), "Q8");
+        if (isRejectedBesideSource) {
+            assertXmlRefused(document.buildXml(), "'Q8'", "'Q51'", "kind");
+        }
+        Switch device =
+                getSwitch(importXml(isRejectedBesideSource ? buildXmlWithoutSource() : document.buildXml()), "Q8");
         assertThat(tuple(device.kind(), device.kindUnconfirmed(), device.node1()))
                 .isEqualTo(tuple(kind, isUnconfirmed, node));
     }
@@ -191,7 +196,8 @@ class LossyExportTest extends ImportTestBase {
         if (hasGround) {
             document.addEquipment("Ground", "earth", node);
         }
-        var result = importWithOverlay(document.buildXml(), "kind,,unconfirmed_disconnector,EARTHING_SWITCH");
+        assertXmlRefused(document.buildXml(), "'X'", "'Y'", "kind");
+        var result = importWithOverlay(buildXmlWithoutSource(), "kind,,unconfirmed_disconnector,EARTHING_SWITCH");
         assertThat(result.model().getDefinition().switches())
                 .extracting(Switch::id, Switch::node1, Switch::node2, Switch::kindUnconfirmed)
                 .contains(
@@ -267,5 +273,9 @@ class LossyExportTest extends ImportTestBase {
 
     private void addMeasurement(String id, String type, String properties) {
         document.addObject("Analog", id, formatValue("Measurement.measurementType", type), properties);
+    }
+
+    private String buildXmlWithoutSource() {
+        return document.buildXml().replace("SynchronousMachine", "EnergyConsumer");
     }
 }

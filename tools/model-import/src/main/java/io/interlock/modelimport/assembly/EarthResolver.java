@@ -10,7 +10,6 @@ import java.util.TreeSet;
 
 /** Reduces every way of modeling an earth to a one-terminal earthing switch, and marks the switches that may be one. */
 final class EarthResolver {
-    private static final Set<String> MACHINE_TYPES = Set.of("SynchronousMachine", "AsynchronousMachine", "GENERATOR");
 
     private final SourceNetwork network;
     private final Set<String> resolvedIds = new HashSet<>();
@@ -33,20 +32,11 @@ final class EarthResolver {
 
     /**
      * The earth behind unconfirmed series switches is never reported, and the rules ignore an unknown earth on a side that
-     * is evidently live. A side with a source of its own always is, so no form of such switches is safe there.
+     * is evidently live. A side with a source always is, even a stopped one, so no form of such switches is safe there.
      */
     static void rejectUnconfirmedEarthsAtSources(SourceNetwork network) {
         EquipmentGraph graph = new EquipmentGraph(network);
-        Set<String> sourceZones =
-                new HashSet<>(graph.findSuppliedNodes(item -> !item.role().isLoadBreaking()));
-        // An infeed can be dead while its breaker is closed, whereas a machine is switched off by it.
-        sourceZones.addAll(graph.findReachableNodes(
-                network.getEquipment().stream()
-                        .filter(item ->
-                                item.role() == EquipmentRole.SOURCE && !MACHINE_TYPES.contains(item.sourceType()))
-                        .flatMap(item -> item.nodes().stream())
-                        .toList(),
-                item -> true));
+        Set<String> sourceZones = graph.findSuppliedNodes(item -> true);
         for (Equipment item : network.getEquipment()) {
             if (item.isSeriesSwitch()
                     && network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item)
@@ -56,7 +46,7 @@ final class EarthResolver {
                             .anyMatch(other -> network.hasWarning(ImportWarning.DIRECT_EARTH, other))) {
                 network.addError(
                         item.getLabel(),
-                        "it may be an earthing switch on a shared earth, and an infeed, or a machine without a breaker, can reach it. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
+                        "it may be an earthing switch on a shared earth, and a source can reach it. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
                                 + item.role());
             }
         }
