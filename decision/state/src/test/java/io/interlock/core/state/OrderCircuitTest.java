@@ -14,7 +14,6 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
-import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,16 +191,18 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
-    void erasesAnUnseenWithdrawalOfFormatLevel3() {
+    void skipsAnUnseenWithdrawalOfFormatLevel3() {
         interlock = createInterlock(3);
         interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
         long seenVersion = interlock.getState().getVersion();
         submitRelease("Q1", true, null);
         interlock.getDecider().decideUpgrade(4);
 
-        SwitchRelease release = submitRelease("Q1", false, seenVersion);
+        long upgradeVersion = interlock.getState().getVersion();
+        interlock.reloadFollower();
 
-        KnownBugs.expectFailure("orders-19", () -> assertThat(release.devices()).isEmpty());
+        assertThat(submitRelease("Q1", false, seenVersion).devices()).isEmpty();
+        assertThat(submitRelease("Q1", false, upgradeVersion).devices()).containsExactly("Q1");
     }
 
     @Test

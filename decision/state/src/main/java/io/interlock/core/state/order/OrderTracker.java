@@ -66,6 +66,11 @@ public final class OrderTracker {
                 progressById.values().forEach(OrderProgress::applyMissedDepartures);
             }
         }
+        // During an upgrade, only the state has the new level.
+        if (!isAtCircuitTripLevel() && state.getFormatLevel() >= OrderTable.CIRCUIT_TRIP_LEVEL) {
+            table.getMarks()
+                    .forEach(mark -> table.storeMark(mark.withWithdrawal(mark.withdrawal(), transaction.getVersion())));
+        }
         if (receipt != null) {
             Request request = receipt.submission().request();
             if (receipt.reply() instanceof SwitchingOrder reply) {

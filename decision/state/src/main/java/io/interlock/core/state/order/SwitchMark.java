@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param withdrawal the withdrawal of its release, until a command moves it or it is released again
  * @param approvedMove its last movement by an order, if that order had an approver
- * @param withdrawalVersion the network version of {@code withdrawal}, or 0 if none is recorded
+ * @param withdrawalVersion the network version of {@code withdrawal}, or of the later upgrade to format level 4; 0 below that level
  */
 public record SwitchMark(
         String device,
