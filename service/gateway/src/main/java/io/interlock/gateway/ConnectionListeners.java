@@ -3,6 +3,7 @@ package io.interlock.gateway;
 import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.activation.ActivationClient;
+import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
@@ -30,7 +31,8 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             Iec104Configuration configuration,
             Gateway.Environment environment,
             Uplink uplink,
-            DiagnosisReporter diagnoses) {
+            DiagnosisReporter diagnoses,
+            PeerGateways peers) {
         this.environment = environment;
         Iec104Configuration.Proxy settings = configuration.proxy();
         if (settings != null) {
@@ -44,7 +46,7 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             proxyEnvironment = new ScadaProxy.Environment(
                     settings, client, eventLogs, ProxyMetrics.register(environment.registry()), environment.random());
         }
-        activationClient = new ActivationClient(uplink);
+        activationClient = new ActivationClient(uplink, peers);
         uplink.addListener(activationClient);
     }
 

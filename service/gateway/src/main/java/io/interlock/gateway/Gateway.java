@@ -1,5 +1,6 @@
 package io.interlock.gateway;
 
+import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
 import io.interlock.gateway.iec104.Iec104Configuration;
@@ -109,12 +110,21 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
+        PeerGateways peers =
+                new PeerGateways(configuration.id(), configuration.stationAddress(), uplink, environment.network());
+        components.add(peers);
+        if (outstations.stream().anyMatch(outstation -> outstation.getSettings().usesSingleActiveConnection())) {
+            uplink.addListener(peers);
+        }
         List<StationDriver> drivers = new ArrayList<>();
         drivers.add(new StationLinkDriver(
-                environment.network(), configuration.stationAddress(), tuning.getProbeIntervalNs()));
+                environment.network(),
+                configuration.stationAddress(),
+                tuning.getProbeIntervalNs(),
+                peers::createHandler));
         if (configuration.iec104() != null) {
-            drivers.add(
-                    createIec104Driver(configuration.iec104(), outstations, tuning, environment, uplink, diagnoses));
+            drivers.add(createIec104Driver(
+                    configuration.iec104(), outstations, tuning, environment, uplink, diagnoses, peers));
         }
         return drivers;
     }
@@ -125,8 +135,9 @@ public final class Gateway implements AutoCloseable {
             GatewayConfiguration.Tuning tuning,
             Environment environment,
             Uplink uplink,
-            DiagnosisReporter diagnoses) {
-        ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink, diagnoses);
+            DiagnosisReporter diagnoses,
+            PeerGateways peers) {
+        ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink, diagnoses, peers);
         components.add(listeners);
         return new Iec104Driver(
                 outstations,

@@ -3,6 +3,7 @@ package io.interlock.gateway.activation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.protocol.gateway.ConnectionState.Phase;
@@ -22,6 +23,9 @@ public final class ActivationAgent implements ConnectionListener {
 
     private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(200);
     private static final long LEADERLESS_ACTIVATION_INTERVAL_NS = SECONDS.toNanos(60);
+
+    /** After this long without a leader, every command that this gateway has received is past its delivery deadline. */
+    private static final long ISOLATION_TIMEOUT_NS = MILLISECONDS.toNanos(OperatingTimes.DELIVERY_WINDOW_MS);
 
     private final EventLoop loop;
     private final ActivationClient client;
@@ -60,6 +64,7 @@ public final class ActivationAgent implements ConnectionListener {
     public boolean canActivateWithoutLeader() {
         return phase == Phase.STANDBY
                 && client.isLeaderless()
+                && !client.isActiveAtPeer(stations.getFirst())
                 && loop.getMonotonicTimeNs() - lastLeaderlessActivationNs >= LEADERLESS_ACTIVATION_INTERVAL_NS;
     }
 
@@ -86,7 +91,10 @@ public final class ActivationAgent implements ConnectionListener {
     public void onStart() {
         startNs = loop.getMonotonicTimeNs();
         lastAsduNs = startNs;
-        silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL_NS, this::checkSilence);
+        silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL_NS, () -> {
+            checkSilence();
+            closeIfReplaced();
+        });
         setPhase(Phase.ACTIVE);
     }
 
@@ -117,6 +125,14 @@ public final class ActivationAgent implements ConnectionListener {
             channel.close("the leader chose another gateway");
         }
         handoverListener.run();
+    }
+
+    private void closeIfReplaced() {
+        if (channel != null
+                && client.getLeaderSilenceNs() > ISOLATION_TIMEOUT_NS
+                && client.isActiveAtPeer(stations.getFirst())) {
+            channel.close("this gateway has no leader, and another gateway is active");
+        }
     }
 
     private void checkSilence() {

@@ -13,13 +13,15 @@ import java.util.Map;
 /** Reports the phases of a gateway's {@link ActivationAgent}s to the leader, and passes its choices to them. */
 public final class ActivationClient implements LeaderChannel.Listener {
     private final LeaderChannel leader;
+    private final PeerGateways peers;
 
     /** Keyed by the first station of each outstation. */
     private final Map<String, Status> statusByStation = new LinkedHashMap<>();
 
     record Status(ActivationAgent agent, List<String> stations, boolean isProxied, Phase phase, long startNs) {}
 
-    public ActivationClient(LeaderChannel leader) {
+    public ActivationClient(LeaderChannel leader, PeerGateways peers) {
+        this.peers = peers;
         this.leader = leader;
     }
 
@@ -29,7 +31,18 @@ public final class ActivationClient implements LeaderChannel.Listener {
     }
 
     /** Thread-safe. */
+    long getLeaderSilenceNs() {
+        return leader.getLeaderSilenceNs();
+    }
+
+    /** Returns whether another gateway has both a leader and the active connection of {@code station}. Thread-safe. */
+    boolean isActiveAtPeer(String station) {
+        return peers.isActiveAtPeer(station);
+    }
+
+    /** Thread-safe. */
     void reportStatus(Status status) {
+        peers.setActive(status.stations().getFirst(), status.phase() == Phase.ACTIVE);
         leader.getLoop().execute(() -> {
             statusByStation.put(status.stations().getFirst(), status);
             status.stations().forEach(station -> leader.setStandby(station, status.phase() == Phase.STANDBY));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.KeepAlive.class, name = "keepAlive"),
     @JsonSubTypes.Type(value = GatewayToReplica.CatalogRequest.class, name = "catalogRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.ConnectionReport.class, name = "connectionReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.AddressReport.class, name = "addressReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.ProxyRequest.class, name = "proxyRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.ProxyRelease.class, name = "proxyRelease"),
     @JsonSubTypes.Type(value = GatewayToReplica.AlarmReport.class, name = "alarmReport"),
@@ -129,6 +130,10 @@ public sealed interface GatewayToReplica {
     /** The single active connections whose phase changed. A new leader gets them all. */
     @SinceLevel(2)
     record ConnectionReport(List<ConnectionState> connections) implements GatewayToReplica {}
+
+    /** The address at which a gateway with a single active connection accepts other gateways. It is sent to each new leader. */
+    @SinceLevel(4)
+    record AddressReport(String stationAddress) implements GatewayToReplica {}
 
     /** A command of the SCADA. The gateway sends it to each leader until it releases it. */
     @SinceLevel(2)

@@ -13,6 +13,7 @@ import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.SwitchKind;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message from a replica to a gateway. A follower sends only {@link KeepAliveReply}. */
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.KeepAliveReply.class, name = "keepAliveReply"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.PeerAddresses.class, name = "peerAddresses"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogConfirmation.class, name = "eventLogConfirmation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogChanges.class, name = "eventLogChanges"),
@@ -138,6 +140,10 @@ public sealed interface ReplicaToGateway {
      */
     @SinceLevel(2)
     record Activation(List<String> stations, boolean isActive) implements ReplicaToGateway {}
+
+    /** The latest {@link GatewayToReplica.AddressReport} of each gateway, including those that have disconnected since. */
+    @SinceLevel(4)
+    record PeerAddresses(Map<String, String> addressesByGateway) implements ReplicaToGateway {}
 
     /**
      * The committed decision on a {@link GatewayToReplica.ProxyRequest}, or a later state of its permit.

@@ -6,10 +6,13 @@ import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.transport.Addresses;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,7 @@ final class GatewayConnection implements ConnectionHandler {
     private @Nullable Connection connection;
     private @Nullable GatewaySession session;
     private volatile int gatewayLevel = FormatLevel.OLDEST;
+    private volatile InetAddress remoteAddress = InetAddress.getLoopbackAddress();
 
     record Received(GatewayToReplica message, int frameBytes) {
         int getChargedBytes() {
@@ -61,6 +65,7 @@ final class GatewayConnection implements ConnectionHandler {
             return;
         }
         connection = newConnection;
+        remoteAddress = newConnection.getRemoteAddress();
         LOGGER.info("Gateway {} connected", peer.id());
         GatewaySession newSession = new GatewaySession(endpoint, stateLoop, this, peer.id());
         session = newSession;
@@ -93,6 +98,16 @@ final class GatewayConnection implements ConnectionHandler {
     /** Returns the format level that the gateway supports; the oldest until its first message. */
     int getGatewayLevel() {
         return gatewayLevel;
+    }
+
+    /** Returns {@code listenAddress} of the gateway, with its remote address in place of a wildcard host. */
+    String toDialAddress(String listenAddress) {
+        InetSocketAddress parsed = Addresses.parse(listenAddress);
+        boolean isWildcard = Addresses.parseIpLiteral(parsed.getHostString())
+                .filter(InetAddress::isAnyLocalAddress)
+                .isPresent();
+        String host = remoteAddress.getHostAddress();
+        return isWildcard ? (host.contains(":") ? "[" + host + "]" : host) + ":" + parsed.getPort() : listenAddress;
     }
 
     boolean hasMessage() {

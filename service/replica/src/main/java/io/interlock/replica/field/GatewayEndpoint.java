@@ -60,6 +60,9 @@ public final class GatewayEndpoint {
     private final ReplicaContext context;
     private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
 
+    /** Outlasts sessions and terms, so that a restarted gateway can dial one that is cut off from the replicas. */
+    private final Map<String, String> addressesByGateway = new TreeMap<>();
+
     /** On the leader, the committed commands without a result, by permit id and in the order of their dispatch. */
     private final Map<String, ReplicaToGateway.DeliverCommand> unresolvedCommands = new LinkedHashMap<>();
 
@@ -261,6 +264,12 @@ public final class GatewayEndpoint {
             case GatewayToReplica.ConnectionReport report -> {
                 leader.activeGateways().applyReport(gateway, report);
                 leader.eventLogs().applyConnections(session, report.connections());
+            }
+            case GatewayToReplica.AddressReport report -> {
+                addressesByGateway.put(gateway, session.toDialAddress(report.stationAddress()));
+                GatewaySession.broadcastMessages(
+                        sessionByGateway.values(),
+                        List.of(new ReplicaToGateway.PeerAddresses(new TreeMap<>(addressesByGateway))));
             }
             case GatewayToReplica.ProxyRequest request -> leader.proxyRequests().submitRequest(session, request);
             case GatewayToReplica.ProxyRelease release -> leader.proxyRequests().releaseRequest(release.requestId());

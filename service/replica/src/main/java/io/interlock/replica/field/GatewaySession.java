@@ -134,6 +134,10 @@ final class GatewaySession {
         return gatewayId;
     }
 
+    String toDialAddress(String listenAddress) {
+        return connection.toDialAddress(listenAddress);
+    }
+
     /** Returns false after the silence of two keep-alive intervals. */
     boolean isResponsive() {
         return silentIntervalCount <= MAX_RESPONSIVE_INTERVALS;

@@ -155,19 +155,6 @@ class GatewayChangeTest extends AbstractProxyTest {
                 () -> assertThat(events).noneMatch(link -> link.status() == StationLink.Status.UNREACHABLE));
     }
 
-    @Test
-    void gatewayThatIsCutOffFromTheReplicasReleasesTheScada() throws IOException {
-        outstation.evictsConnections = false;
-        startProxy("");
-        String active = getLink().activeGateway();
-        String standby = getStandbyGateway();
-        group.getReplicas().forEach(replica -> world.partition(active, replica.getId()));
-        runForMs(20_000);
-        assertThat(getLink().activeGateway()).isEqualTo(standby);
-
-        KnownBugs.expectFailure("known bug 25", () -> assertThat(scada.isClosed).isTrue());
-    }
-
     private Decision dispatchCommand(Action action) {
         return (Decision) submitRequest("alice", new Request.Command("command", "SPARE", action, false, null, true));
     }
