@@ -11,15 +11,13 @@ close is accepted (`OpeningTest.commandThatEndedInItsOriginalPositionBlocksNoOpe
 
 **Fix.** Only an event after the execute counts, and after its confirmation if the station sends one. For a synchronizing close, it must also precede ACTTERM.
 
-**Still open (early-termination).** At a station that terminates with its pulse, an auto-reclose still ends a synchronizing close if it falls
-between the acceptance and ACTTERM, or if the first poll after ACTTERM shows it. The frames equal those of the command's own close. Distrusting
-them would keep ordinary synchronizing closes pending for 610 s; that was not tried.
+An auto-reclose beside an early ACTTERM is [another bug](bug-early-termination-reclose-ends-close.md).
 
 **Cost.** If a station reports the target before ACTCON, or after the ACTTERM of a synchronizing close, and the breaker trips before a poll
 shows it, the command stays pending for its operating time: 10 s, or 610 s if it synchronizes.
 
 **Test.** `Iec104PendingCommandTest.endsASynchronizingCloseInItsOriginalPositionOnlyAfterItsOwnMovement` failed in three of its four cases;
 the fourth is the control. `keepsOnlyASynchronizingClosePendingIfItsTerminationPrecedesACloseAndTrip` failed for the synchronizing close.
-`keepsASynchronizingClosePendingIfAnAutoRecloseDirectlyFollowsAnEarlyTermination` is the expected failure.
 
-**Rerun.** There is no script; it was not run on a real cluster.
+**Rerun.** On a real cluster, a scripted RTU closed and tripped the breaker during the select, and terminated the execute at once. The opening
+of the held line's source breaker got `PERMIT_CONFLICT` (two runs), and that of the breaker's disconnector `DISCONNECTOR_UNDER_LOAD` (two runs).

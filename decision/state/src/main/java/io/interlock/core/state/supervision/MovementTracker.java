@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class MovementTracker {
     private static final long REPEATED_TRIP_INTERVAL_MS = 300_000;
 
+    /** The longest assumed dead time of an auto-reclose. */
+    private static final long MAX_RECLOSE_DELAY_MS = 180_000;
+
     /** Twice the time of a large general interrogation at 9.6 kbit/s, behind which events wait. */
     private static final long MAX_EVENT_DELAY_MS = 15_000;
 
@@ -75,13 +78,28 @@ final class MovementTracker {
         if (!permit.state().isOutstanding()) {
             withdrawDoubtAlarm(permit);
         }
-        if (permit.state() == PermitState.COMPLETED) {
+        if (permit.state() == PermitState.DISPATCHED) {
+            int device = model.getPoints().requireIndex(permit.device());
+            trackAutoReclose(device, supervision.findLastMovement(device));
+        } else if (permit.state() == PermitState.COMPLETED) {
             completedPermits.put(permit.device(), permit);
         } else if (permit.state() == PermitState.FAILED) {
             raiseCommandAlarm(AlarmCode.COMMAND_FAILED, permit, "failed");
         } else if (permit.state() == PermitState.IN_DOUBT
                 && permit.attestations().isEmpty()) {
             raiseCommandAlarm(AlarmCode.COMMAND_IN_DOUBT, permit, "is in doubt");
+        }
+    }
+
+    /** Informs the commands of {@code device} if {@code lastMovement} is a trip that an auto-reclose can still follow. */
+    private void trackAutoReclose(int device, @Nullable Movement lastMovement) {
+        if (transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL
+                && lastMovement != null
+                && isPossibleTrip(model.getSwitchKind(device), lastMovement.action(), lastMovement.cause())
+                && transaction.getLogTimeMs() - lastMovement.logTimeMs() <= MAX_RECLOSE_DELAY_MS
+                && !tables.permits().getPermitsInField(device).isEmpty()
+                && supervision.getCommissioning(lastMovement.station(), tables).isIec104()) {
+            tables.permits().recordPossibleAutoReclose(device);
         }
     }
 
@@ -174,6 +192,7 @@ final class MovementTracker {
                 history.omittedCount(),
                 isFoundAfterRestore);
         transaction.addMovement(movement);
+        trackAutoReclose(device, movement);
         boolean isTrip = !isFoundAfterRestore && isPossibleTrip(model.getSwitchKind(device), action, cause);
         boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {

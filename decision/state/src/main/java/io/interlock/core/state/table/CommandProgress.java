@@ -2,24 +2,27 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.format.SinceLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a dispatched command can still do, which is independent of the state of its permit.
  *
- * @param isPending whether the command can still move its device
+ * @param isPending whether the command can still move its device, as far as its station has reported
  * @param targetTimeMs the log time of the first reading of the target position after the acknowledgement
  * @param travelStartMs the log time at which the device went from its original position into the travel that it last reported
+ * @param mayAutoReclose whether an auto-reclose can make the gateway report the end of this synchronizing close too early
  */
 public record CommandProgress(
         boolean isPending,
         Attribution attribution,
         @Nullable Long targetTimeMs,
-        @Nullable Long travelStartMs) {
+        @Nullable Long travelStartMs,
+        @SinceLevel(value = 4, omittable = true) boolean mayAutoReclose) {
     /** The first format level at which a dispatched command has a progress. */
     public static final int FORMAT_LEVEL = 4;
 
-    static final CommandProgress DISPATCHED = new CommandProgress(true, Attribution.UNPROVEN, null, null);
+    static final CommandProgress DISPATCHED = new CommandProgress(true, Attribution.UNPROVEN, null, null, false);
 
     /** How long an IEC 104 station's travel event may precede its confirmation, with the jitter of a gateway's batches. */
     private static final long MAX_CONFIRMATION_DELAY_MS = 300;
@@ -46,7 +49,12 @@ public record CommandProgress(
         } else if (report.status() == CommandStatus.ACKNOWLEDGED && !wasAcknowledged && isInOriginalPosition) {
             next = Attribution.PROVEN;
         }
-        return new CommandProgress(Boolean.TRUE.equals(report.isPending()), next, targetTimeMs, travelStartMs);
+        return new CommandProgress(
+                Boolean.TRUE.equals(report.isPending()),
+                next,
+                targetTimeMs,
+                travelStartMs,
+                mayAutoReclose && report.status() != CommandStatus.NOT_EXECUTED);
     }
 
     /**
@@ -61,18 +69,22 @@ public record CommandProgress(
     }
 
     CommandProgress withTravelStart(@Nullable Long logTimeMs) {
-        return new CommandProgress(isPending, attribution, targetTimeMs, logTimeMs);
+        return new CommandProgress(isPending, attribution, targetTimeMs, logTimeMs, mayAutoReclose);
     }
 
     CommandProgress markEnded() {
-        return new CommandProgress(false, attribution, targetTimeMs, travelStartMs);
+        return new CommandProgress(false, attribution, targetTimeMs, travelStartMs, mayAutoReclose);
     }
 
     CommandProgress markExhausted() {
-        return new CommandProgress(isPending, Attribution.EXHAUSTED, targetTimeMs, travelStartMs);
+        return new CommandProgress(isPending, Attribution.EXHAUSTED, targetTimeMs, travelStartMs, mayAutoReclose);
     }
 
     CommandProgress withTargetTime(long logTimeMs) {
-        return new CommandProgress(isPending, attribution, logTimeMs, travelStartMs);
+        return new CommandProgress(isPending, attribution, logTimeMs, travelStartMs, mayAutoReclose);
+    }
+
+    CommandProgress markPossibleAutoReclose() {
+        return new CommandProgress(isPending, attribution, targetTimeMs, travelStartMs, true);
     }
 }

@@ -254,12 +254,28 @@ public final class PermitTable {
                 && report.status() == CommandStatus.ACKNOWLEDGED
                 && Boolean.FALSE.equals(report.isPending())
                 && tracked.getProgress().attribution() == CommandProgress.Attribution.EXHAUSTED
+                && !tracked.getProgress().mayAutoReclose()
                 && isInOriginalPosition(tracked, stations);
     }
 
     private boolean isInOriginalPosition(TrackedPermit tracked, StationTable stations) {
         Reading reading = stations.getReported(getCommand(tracked.getPermit()).device());
         return !reading.isUnknown() && reading != tracked.getTargetReading();
+    }
+
+    /**
+     * Records that breaker {@code device} of an IEC 104 station may reclose by itself. A station can terminate a command with its
+     * output pulse, so a synchronizing close that has not moved the breaker yet then counts for its whole operating window.
+     */
+    public void recordPossibleAutoReclose(int device) {
+        for (TrackedPermit tracked : getPermitsInField(device)) {
+            CommandProgress progress = tracked.progress();
+            if (progress != null
+                    && progress.attribution() != CommandProgress.Attribution.EXHAUSTED
+                    && tracked.getDelivery().command().synchronize()) {
+                replaceProgress(tracked.withProgress(progress.markPossibleAutoReclose()));
+            }
+        }
     }
 
     /** Records that the pending commands at {@code station} for which {@code hasEnded} holds can no longer act. */

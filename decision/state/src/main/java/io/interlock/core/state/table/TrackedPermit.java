@@ -60,7 +60,7 @@ public record TrackedPermit(
         PermitState state = getPermit().state();
         return state.isInField()
                 || ((state == PermitState.COMPLETED || state == PermitState.RELEASED)
-                        && getProgress().isPending());
+                        && (getProgress().isPending() || (getProgress().mayAutoReclose() && !unprotected)));
     }
 
     boolean hasEpoch(long epoch) {
