@@ -2,13 +2,11 @@
 
 Each came from reading, or was seen once.
 
-- The disconnector of a tripped bypass can be opened during the reclose time. Twelve trials had no accident.
 - A retry whose token is revoked while it is in flight can still get its first reply. It has no second effect.
 - `plan clear` once interrupted a load without naming it. That was before the fix of orders-47, and was not reduced.
 - The 409 for too many models in validation binds no key. A delayed copy only creates a proposal.
 - A restore's withdrawal stays on a breaker that is found closed, so `trips release --all` skips its next trip.
 - The journal's filter for the user "the restore" gets status 404.
 - A station with an excluded common address is FRESH, so a dead bay controller may raise no alarm.
-- After a rejected execute, a positive termination may let a later trip in the operating window count as the command's.
-- `dueSnapshots` and `BridgedGap` are lost at a leader change, and `CommandSequencer` can evict a pending synchronizing close.
+- `dueSnapshots` and `BridgedGap` are lost at a leader change.
 - A trip at a station-wide cache that was still unconfirmed at a takeover went unrecorded five times in 5,376 random patterns.

@@ -52,6 +52,11 @@ abstract class AbstractIec104Test extends SimulatedGatewayTest {
     }
 
     DeliverCommand deliverCommand(String device, Action action, boolean synchronize, long epochOffset) {
+        return deliverCommand(device, action, synchronize, epochOffset, null);
+    }
+
+    DeliverCommand deliverCommand(
+            String device, Action action, boolean synchronize, long epochOffset, Long operatingTimeMs) {
         String stationId = device.substring(0, 1);
         DeliverCommand delivery = new DeliverCommand(
                 new FieldCommand(
@@ -63,7 +68,7 @@ abstract class AbstractIec104Test extends SimulatedGatewayTest {
                         synchronize,
                         leader.getReports(stationId).getLast().epoch() + epochOffset,
                         leader.getWatermarks(stationId).getLast().stationClockMs() + leader.getAgeMs(stationId) + 2000),
-                null);
+                operatingTimeMs);
         leader.sendMessage(delivery);
         runForMs(50);
         return delivery;

@@ -5,11 +5,13 @@ import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
-import io.interlock.core.testing.KnownBugs;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
@@ -93,16 +95,38 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         assertThat(listReports().getLast().isPending()).isEqualTo(synchronize);
     }
 
-    /** The close is an auto-reclose, and the synchronizer still waits. */
     @Test
-    void keepsASynchronizingClosePendingIfAnAutoRecloseDirectlyFollowsAnEarlyTermination() {
+    void endsAPendingCommandThatMoreCommandsThanTheTableHoldsHaveFollowed() {
         deliverCommand("A.Q0", Action.CLOSE, true, 0);
-        sendTermination();
+        Asdu execute = station.getExecutes().getLast();
+        station.commandHandler = command -> station.sendAsdu(command.createReply(Cause.ACTIVATION_CONFIRMATION, true));
+        for (int index = 0; index < 1_100; index++) {
+            deliverCommand("A.Q1", Action.CLOSE);
+        }
         moveBreaker(DOUBLE_ON);
-        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
-        Boolean isPending = listReports().getLast().isPending();
+        station.sendAsdu(execute.createReply(Cause.ACTIVATION_TERMINATION, false));
+        runForMs(1_000);
 
-        KnownBugs.expectFailure("early-termination", () -> assertThat(isPending).isTrue());
+        assertThat(listReports())
+                .filteredOn(report -> report.permitId().equals("permit-1"))
+                .extracting(CommandReport::isPending)
+                .containsExactly(true, false);
+    }
+
+    /** A station that operates on the select has moved its breaker soon after the termination. */
+    @ParameterizedTest
+    @CsvSource({"500, true", "4000, false"})
+    void explainsOnlyAPromptOpeningAfterARejectedExecuteWithAPositiveTermination(long delayMs, boolean isExplained) {
+        moveBreaker(DOUBLE_ON);
+        rejectExecutes();
+        deliverCommand("A.Q0", Action.OPEN, false, 0, OperatingTimes.computeOperatingTimeMs(SwitchKind.BREAKER, false));
+        sendTermination();
+        runForMs(delayMs);
+        boolean explainsMovement = listReports().getLast().explainsMovement();
+        moveBreaker(DOUBLE_OFF);
+
+        assertThat(explainsMovement).isEqualTo(isExplained);
+        assertThat(listReports().getLast().explainsMovement()).isEqualTo(isExplained);
     }
 
     @ParameterizedTest

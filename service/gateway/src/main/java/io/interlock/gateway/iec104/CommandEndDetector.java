@@ -18,10 +18,12 @@ final class CommandEndDetector {
     CommandEndDetector(FieldCommand command, @Nullable PointAddress point, long operatingTimeMs) {
         targetPosition = ValueDecoder.toPosition(command.action() == Action.CLOSE);
         originalPosition = ValueDecoder.toPosition(command.action() != Action.CLOSE);
-        boolean isBreaker =
-                operatingTimeMs == OperatingTimes.computeOperatingTimeMs(SwitchKind.BREAKER, command.synchronize());
         // The station has only the same contact, so it too may terminate at the start of a motor drive's travel.
-        trustsTermination = isBreaker || !showsTargetDuringTravel(command, point);
+        trustsTermination = isBreakerCommand(command, operatingTimeMs) || !showsTargetDuringTravel(command, point);
+    }
+
+    static boolean isBreakerCommand(FieldCommand command, long operatingTimeMs) {
+        return operatingTimeMs == OperatingTimes.computeOperatingTimeMs(SwitchKind.BREAKER, command.synchronize());
     }
 
     /** Returns whether {@code command} can be pending although {@code point} shows its target position. */

@@ -58,12 +58,26 @@ final class CommandSequencer {
             SwitchOperation operation = new SwitchOperation(command, operatingTimeMs, scadaFrames, station, sender);
             operationsByPermit.put(command.permitId(), operation);
             if (operationsByPermit.size() > MAX_OPERATIONS) {
-                SwitchOperation evicted = operationsByPermit.sequencedValues().removeFirst();
-                unresolved.remove(evicted);
-                latestEvictedDeadlineMs = Math.max(latestEvictedDeadlineMs, evicted.getDeadlineMs());
+                evictOperation(operation);
             }
-            enqueueOperation(operation);
+            if (operation.getPhase() == Phase.WAITING) {
+                enqueueOperation(operation);
+            }
         }
+    }
+
+    /** Removes the oldest operation that can no longer act. If there is none, it rejects and removes {@code newest}. */
+    private void evictOperation(SwitchOperation newest) {
+        SwitchOperation evicted = operationsByPermit.values().stream()
+                .filter(operation -> !operation.mayStillAct())
+                .findFirst()
+                .orElse(newest);
+        if (evicted.equals(newest)) {
+            newest.rejectCommand(MAX_OPERATIONS + " commands are already running at the station");
+        }
+        operationsByPermit.values().remove(evicted);
+        unresolved.remove(evicted);
+        latestEvictedDeadlineMs = Math.max(latestEvictedDeadlineMs, evicted.getDeadlineMs());
     }
 
     /** Expires commands and sends their next frames. Call it after each command, frame and timer. */

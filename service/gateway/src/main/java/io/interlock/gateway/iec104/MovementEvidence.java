@@ -32,7 +32,7 @@ final class MovementEvidence {
     /** True if the switch was in its original position when the select was confirmed, and the execute is unconfirmed. */
     private boolean maySelectOperate;
 
-    private boolean isTerminated;
+    private @Nullable Long terminationTimeMs;
 
     /** When the switch first left its original position while the command explained its movement. */
     private @Nullable Long departureMs;
@@ -82,14 +82,30 @@ final class MovementEvidence {
     }
 
     /** Records a positive termination that cannot belong to another command. */
-    void recordTermination() {
-        isTerminated = true;
+    void recordTermination(long nowMs) {
+        terminationTimeMs = nowMs;
     }
 
     /** Call it when the handshake has failed. A station that terminates it with success has operated on the select. */
     void evaluateAbortedHandshake() {
         eventDeadlineMs = Long.MIN_VALUE;
-        explainsMovement = maySelectOperate && isTerminated && !hasStreamShownTarget();
+        explainsMovement = maySelectOperate && terminationTimeMs != null && !hasStreamShownTarget();
+    }
+
+    /**
+     * Applies a poll that was sent at {@code sendTimeMs}, after the handshake of a breaker's opening has failed. Returns true
+     * if it has just shown that the select did not operate the breaker, whose next opening is therefore a trip.
+     */
+    boolean evaluatePollAfterAbort(long sendTimeMs) {
+        if (!explainsMovement
+                || terminationTimeMs == null
+                || sendTimeMs - terminationTimeMs <= MAX_EVENT_DELAY_MS
+                || !isInOriginalPosition()) {
+            return false;
+        }
+        maySelectOperate = false;
+        explainsMovement = false;
+        return true;
     }
 
     /** Call it after each frame until the acknowledgement, which must not explain a second movement to the target. */

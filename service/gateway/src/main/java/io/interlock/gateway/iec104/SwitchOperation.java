@@ -114,6 +114,10 @@ final class SwitchOperation {
         return phase == Phase.SELECTING || phase == Phase.SELECTED;
     }
 
+    boolean mayStillAct() {
+        return phase != Phase.ENDED && !isOperatingTimeOver;
+    }
+
     /** Returns whether a rejection that matches a later command may answer this one instead. */
     boolean mayAwaitConfirmation() {
         return !isOperatingTimeOver && !hasArrived;
@@ -195,7 +199,7 @@ final class SwitchOperation {
         boolean provesOperation = isTermination && !response.isRejection() && !isAmbiguous;
         if (phase == Phase.ABORTED && provesOperation && getEvidence().maySelectOperate()) {
             endDetector.recordTermination(nowMs);
-            getEvidence().recordTermination();
+            getEvidence().recordTermination(nowMs);
             getEvidence().evaluateAbortedHandshake();
             repeatStatus();
             return true;
@@ -215,7 +219,7 @@ final class SwitchOperation {
                 hasReportedTargetSinceExecute = () -> hasMoved;
             }
             if (provesOperation) {
-                getEvidence().recordTermination();
+                getEvidence().recordTermination(nowMs);
             }
         } else if (!isSelect && !response.isRejection()) {
             getEvidence().recordExecuteConfirmation(phase == Phase.EXECUTING, nowMs);
@@ -260,6 +264,9 @@ final class SwitchOperation {
         isOperatingTimeOver = sendTimeMs - receivedByMs >= operatingTimeMs;
         int position = station.getRawValue(command.device());
         boolean isAtTarget = position == ValueDecoder.toPosition(isClose());
+        if (phase == Phase.ABORTED && isBreakerOpening() && getEvidence().evaluatePollAfterAbort(sendTimeMs)) {
+            repeatStatus();
+        }
         boolean isTerminated =
                 endDetector.applyPoll(position, sendTimeMs, hasArrived || hasReportedTargetSinceExecute.getAsBoolean());
         boolean hasShownTarget = isAtTarget || hasArrived;
@@ -399,6 +406,10 @@ final class SwitchOperation {
         return scadaFrames == null
                 ? station.getSettings().usesDirectExecute(requireNonNull(point))
                 : scadaFrames.select() == null;
+    }
+
+    private boolean isBreakerOpening() {
+        return !isClose() && CommandEndDetector.isBreakerCommand(command, operatingTimeMs);
     }
 
     private boolean isClose() {
