@@ -13,7 +13,21 @@ the conflict. An entry is removed as soon as no such permit is left, so a replic
 **Cost.** The opening waits as it would have without the trip. Snapshots have the new component `recentTrips`, and trips are stored
 only from format level 4 on. The recorded traces have no trip records, so the steps were not measured.
 
-**Not covered.** A disconnector that travels without a permit, or past its window, has no such protection.
+**Without a permit, or past the window: as specified.** The specification takes a tripped breaker as unknown only for a dispatched permit, and
+one past its window never blocks an opening. Otherwise only `BYPASS_REMOVAL` applies. It needs an opening that *newly* loads the disconnector for every
+value of the unknown readings, and the trip has already loaded it. The specification's executable reference gives these verdicts for the opening of the second breaker:
+
+| The disconnector travels | First breaker | Verdict |
+| --- | --- | --- |
+| within its permit's window | tripped | `PERMIT_CONFLICT` |
+| past that window | tripped | permitted |
+| without a permit | tripped, or unknown | permitted |
+| without a permit | closed | `BYPASS_REMOVAL` |
+
+A refusal would keep an operator from opening a breaker beside a stuck, loaded disconnector because of a reclose that may never come.
+
+The reference also permits the opening of a disconnector in series with a tripped breaker, which a later reclose can load. The specification
+puts auto-reclose outside the service, and the README states that limit. Twelve earlier trials had no accident.
 
 **Tests.** `OpeningTest.keepsTheBypassThatATrippedBreakerMayRestore`, which includes a snapshot, a new term and a model update. The random
 scenarios of `EvaluatorPropertyTest` now have trips.

@@ -11,9 +11,11 @@
 
 **Cost.** More permits are preempted: 25 of 3,090 dispatches instead of 13 of 2,759, in one restoration run each ([command](bug-known-2-overtaken-close.md)).
 
-**Not covered.** Overlapping dispatched commands can still form a chain, and an issued permit still reserves its own device. The
+**Overlapping dispatched commands: as specified.** Overlapping dispatched commands can still form a chain, and an issued permit still reserves its own device. The
 specification requires both refusals. Only a reservation by the refused opening would bound the chain. It would refuse safe commands, and
-`RefusalDecider` assumes that a refusal changes no state, so it was not built.
+`RefusalDecider` assumes that a refusal changes no state, so it was not built. The specification has no such reservation: it lists what
+refuses a command, and a refused opening is not among that. It says that "no two accepted commands break a locked rule" wins over the opening for each
+window. Each refusal names the permit, its holder and the remaining wait, and a do-not-operate tag on the next device ends a chain.
 
 **Tests.** `OpeningTest.preemptsAnIssuedPermitThatItEndangers`. `EvaluatorPropertyTest` now rejects any refusal of an opening for a conflict with an issued permit, and `PhysicalHistoryTest` passes.
 

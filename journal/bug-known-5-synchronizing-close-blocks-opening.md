@@ -20,4 +20,5 @@ does not help: its delivery is equally unknown. A release needs a fresh reading.
 **Tests.** `OpeningTest.commandThatEndedInItsOriginalPositionBlocksNoOpening` failed without the fix, and `commandThatMayStillActBlocksAnOpening`
 guards its limits. `synchronizing_close_blocks_opening.py` is the expected failure.
 
-**Rerun.** That script still shows the block, and its control held. The fixed case was not run on a real cluster.
+**Rerun.** That script still shows the block, and its control held. The fixed case held on a real cluster in two runs: a scripted station on the
+station link ended the close without a movement, and the opening was permitted 2 s later. While its synchronizer still waited, the opening was refused. A build without the fix refused both.

@@ -20,4 +20,4 @@ shows it, the command stays pending for its operating time: 10 s, or 610 s if it
 the fourth is the control. `keepsOnlyASynchronizingClosePendingIfItsTerminationPrecedesACloseAndTrip` failed for the synchronizing close.
 
 **Rerun.** On a real cluster, a scripted RTU closed and tripped the breaker during the select, and terminated the execute at once. The opening
-of the held line's source breaker got `PERMIT_CONFLICT` (two runs), and that of the breaker's disconnector `DISCONNECTOR_UNDER_LOAD` (two runs).
+of the held line's source breaker got `PERMIT_CONFLICT` (two runs), and that of the breaker's disconnector `DISCONNECTOR_UNDER_LOAD` (two runs). No build that has the bug was run.

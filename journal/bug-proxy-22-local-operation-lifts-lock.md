@@ -10,6 +10,9 @@
   with a deadline, as level 2 does, would keep openings locked after those.
 - **Cost:** A drive that starts later than that needs a new verification. A local operation within the limit (37 s for a breaker, 57 s for a
   disconnector, at the default `maxCommandDelayMs`) or during an outage cannot be told from the command, and still lifts the lock.
+- **That remainder is as specified.** The rule is "Withdraw this if the commanded switch reaches its target". Take a correctly wired slow drive beside
+  an unrelated trip, and a miswired output followed by a local operation: within the limit, or across an outage, both give the same reports. Keeping the
+  lock would break that rule in the first case, and refuse the openings of two healthy breakers with no override.
 - **Test:** `CommissioningTest.keepsTheSuspicionAfterALaterLocalOperationOfTheCommandedSwitch` failed without the fix and passes with it.
   `withdrawsTheSuspicionWhenTheCommandedSwitchArrives` expected the withdrawal after 61 s of fresh readings, which is the bug. It keeps that
   case for level 3, and has four late arrivals for level 4.
