@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
@@ -19,6 +20,8 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.protocol.gateway.GatewayToReplica.AlarmCondition;
+import io.interlock.protocol.gateway.GatewayToReplica.AlarmReport;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.transport.NettyNetwork;
 import java.io.IOException;
@@ -209,6 +212,23 @@ class Iec104AddressingTest extends AbstractIec104Test {
         isSecondAddressSilent = false;
         runForMs(12_000);
         assertThat(leader.getValues("A.Q1")).endsWith(CLOSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A.Q1, true", "A.NEW, false"})
+    void raisesAnAlarmWhileACommonAddressOfTheModelIsExcluded(String point, boolean isRaised) {
+        dialStations(HEADER + "A,A.Q0,double,5,1\nA," + point + ",double,6,1", STATION_A);
+        runUntil(() -> leader.isLinkUp("A"));
+        isSecondAddressSilent = true;
+        runForMs(15_000);
+        assertThat(leader.listMessages(AlarmReport.class).getLast().conditions())
+                .filteredOn(condition -> condition.code() == AlarmCode.COMMON_ADDRESS_LOST)
+                .flatMap(AlarmCondition::points)
+                .isEqualTo(isRaised ? List.of(point) : List.of());
+        isSecondAddressSilent = false;
+        runForMs(12_000);
+        assertThat(leader.listMessages(AlarmReport.class).getLast().conditions())
+                .isEmpty();
     }
 
     @Test

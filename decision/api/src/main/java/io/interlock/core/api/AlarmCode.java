@@ -26,6 +26,9 @@ public enum AlarmCode {
     GATEWAY_LOST(false, Alarm.Priority.HIGH),
     @SinceLevel(3)
     REPLICA_LOST(false, Alarm.Priority.HIGH),
+    /** A station is fresh, but one of its common addresses does not answer. Below its level, a leader ignores the fallback. */
+    @SinceLevel(value = 4, fallback = "FOREIGN_MASTER")
+    COMMON_ADDRESS_LOST(false, Alarm.Priority.MEDIUM),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
     UNRECOGNIZED(false, Alarm.Priority.LOW);
@@ -50,7 +53,16 @@ public enum AlarmCode {
 
     /** Returns whether the alarm concerns the service's own links and processes instead of the grid. */
     public boolean isSystem() {
-        return this == LINK_LOST || this == LINK_DEGRADED || this == GATEWAY_LOST || this == REPLICA_LOST;
+        return this == LINK_LOST
+                || this == LINK_DEGRADED
+                || this == GATEWAY_LOST
+                || this == REPLICA_LOST
+                || this == COMMON_ADDRESS_LOST;
+    }
+
+    /** Returns whether gateways report the condition, in which case the alarm's elements name them. */
+    public boolean isReportedByGateway() {
+        return this == REPLY_CONTRADICTS_EVENT || this == COMMON_ADDRESS_LOST;
     }
 
     public Alarm.Priority getPriority() {

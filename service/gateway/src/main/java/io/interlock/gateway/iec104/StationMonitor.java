@@ -52,6 +52,7 @@ final class StationMonitor {
     private final GatewayAlarms alarms;
     private final DiagnosisReporter reporter;
     private final RecentCommands recentCommands;
+    private final CommonAddressAlarm commonAddressAlarm;
     private final Map<ObjectKey, UnconfirmedEvent> events = new LinkedHashMap<>();
 
     /** When each object last changed on the current connection. Another gateway's event of such an object may be older. */
@@ -81,6 +82,7 @@ final class StationMonitor {
         this.loop = loop;
         this.alarms = alarms;
         this.reporter = reporter;
+        commonAddressAlarm = new CommonAddressAlarm(station.getId(), alarms);
         nextPublicationNs = loop.getMonotonicTimeNs();
         for (PointAddress point : station.points()) {
             point.listMonitoredAddresses()
@@ -99,6 +101,10 @@ final class StationMonitor {
 
     RecentCommands getRecentCommands() {
         return recentCommands;
+    }
+
+    void recordExcludedPoints(List<String> points) {
+        commonAddressAlarm.updateCondition(points, loop.getMonotonicTimeNs());
     }
 
     UnconfirmedEvent getEvent(String point, int address) {
@@ -135,6 +141,7 @@ final class StationMonitor {
     }
 
     void recordTransferEnd() {
+        recordExcludedPoints(List.of());
         changeTimesNs.clear();
         events.values().forEach(UnconfirmedEvent::discardUnlessChange);
         if (readings != null) {

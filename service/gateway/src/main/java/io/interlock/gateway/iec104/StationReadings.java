@@ -240,10 +240,20 @@ final class StationReadings {
         }
         monitor.recordAnsweredRequest(sendTimeNs);
         monitor.publishEvents();
+        monitor.recordExcludedPoints(listExcludedPoints());
         pointProblem = null;
         for (int index = 0; index < objects.size() && pointProblem == null; index++) {
             pointProblem = objects.get(index).describeProblem();
         }
+    }
+
+    private List<String> listExcludedPoints() {
+        return commonAddresses.stream()
+                .filter(watermark::isExcluded)
+                .flatMapToInt(this::findPointIndexes)
+                .filter(stream::isInCatalog)
+                .mapToObj(index -> points.get(index).addresses().point())
+                .toList();
     }
 
     private boolean showsEndOfCommand(FieldCommand command, int commonAddress) {

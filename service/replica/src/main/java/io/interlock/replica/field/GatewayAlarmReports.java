@@ -14,8 +14,6 @@ import java.util.Set;
 
 /** Keeps the replicated alarms equal to the conditions that gateways report. An alarm's elements name its gateways. */
 final class GatewayAlarmReports {
-    private static final Set<AlarmCode> GATEWAY_CODES = Set.of(AlarmCode.REPLY_CONTRADICTS_EVENT);
-
     private GatewayAlarmReports() {}
 
     /** Returns the active alarms that {@code gateway} raised. */
@@ -26,7 +24,7 @@ final class GatewayAlarmReports {
     }
 
     static boolean isRaisedBy(Alarm alarm, String gateway) {
-        return GATEWAY_CODES.contains(alarm.code()) && alarm.elements().contains(gateway);
+        return alarm.code().isReportedByGateway() && alarm.elements().contains(gateway);
     }
 
     /** Returns the changes that make {@code state} agree with all {@code conditions} of {@code gateway}. */
@@ -42,7 +40,7 @@ final class GatewayAlarmReports {
             boolean isCleared =
                     condition.alarmId() != null && (alarm == null || !alarm.id().equals(condition.alarmId()));
             if (isCleared
-                    || !GATEWAY_CODES.contains(code)
+                    || !code.isReportedByGateway()
                     || state.getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
                 continue;
             }

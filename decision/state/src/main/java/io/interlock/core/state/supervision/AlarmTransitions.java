@@ -81,8 +81,8 @@ record AlarmTransitions(GridModel model, Transaction transaction, Supplier<Strin
         List<String> points = removeIds(active.points(), change.points());
         List<String> elements = removeIds(active.elements(), change.elements());
         // The elements of a gateway's alarm are the gateways that report its points.
-        boolean endsWithElements =
-                !active.elements().isEmpty() && (!hasLifeCycle() || active.code() == AlarmCode.REPLY_CONTRADICTS_EVENT);
+        boolean endsWithElements = !active.elements().isEmpty()
+                && (!hasLifeCycle() || active.code().isReportedByGateway());
         if (elements.isEmpty() && (points.isEmpty() || endsWithElements)) {
             return active.withState(
                     Alarm.State.WITHDRAWN, active.attestations(), hasLifeCycle() ? transaction.getWallTimeMs() : null);
