@@ -1,20 +1,24 @@
-# field-20: The gateways evict each other at an RTU that keeps only its newest TCP connection (open)
+# field-20: The gateways evicted each other at an RTU that keeps only its newest TCP connection
 
 **Found by** the model-run test of the field path.
 
 **Symptom.** 52 disconnections of the SCADA in 30 s, and a false `FOREIGN_MASTER`.
 
-**Cause.** The standby dials again whatever its role.
+**Cause.** The standby dialed again whatever its role.
 
 **Failed attempt.** The leader counted how often one gateway lost its connection within 500 ms of the other's connecting. After three times it
-suspended the standby's dialing. The script and its control held, but the model-run test of the change found three faults, so it was undone:
+suspended the standby's dialing. The model-run test of that change found three faults, so it was undone. The fix keeps the count, and answers each:
 
-- field-50: a foreign master that reconnects within 0.5 s caused the same pattern at an ordinary RTU. It was evicted 60 to 96 times in 40 s, without `FOREIGN_MASTER`.
-- field-52: a 3.1.0 leader never ended a suspension, so the station stayed unreachable after the active gateway died.
-- field-51: an active gateway that was cut off from the replicas still evicted its successor.
+| Fault | Answer |
+| --- | --- |
+| field-50: a foreign master that reconnects within 0.5 s causes the same pattern, and raised no alarm | Gateways report when a suspension is in effect. An eviction during it cannot be ours: it counts for `FOREIGN_MASTER`, and lets both dial again. So does the end of that alarm. |
+| field-51: an active gateway that was cut off from the replicas evicted its successor | The connected gateway is suspended too. Without a leader it dials only when the SCADA dials it, at most once a minute, and not while [the other one is active](bug-known-bug-25-cut-off-gateway-keeps-scada.md). |
+| field-52: a 3.1.0 leader never ended a suspension | Only a leader at format level 4 suspends, and a gateway resumes at a lower level. |
 
-Timing alone does not tell the two kinds of eviction apart.
+**Cost.** `DialControl` and `ConnectionState.isDialingSuspended` at format level 4. At such an RTU, a takeover needs a new connection. Detection takes three
+evictions, and a restart of the standby or the RTU one more. Two restarts of the RTU in 60 s raise `FOREIGN_MASTER`, because no standby connection tells them from evictions.
+During an upgrade from 3.1.0, the gateways still evict each other.
 
-**Tests.** `standby_evicts_active_connection.py` is the expected failure. `SingleActiveConnectionTest.masterThatEvictsEachConnectionAtOnceRaisesTheAlarm` failed with the attempt.
+**Tests.** `SingleSocketOutstationTest`, and `SingleActiveConnectionTest.standbyConnectionReturnsAfterAForeignMasterHasGone` against field-50.
 
-**Rerun.** Without the attempt, `foreign_master_is_not_detected.py` held at 0.2 s and 0.5 s. The suspension of field-52 no longer exists, and field-51 is part of this bug again.
+**Rerun.** No disconnection in 30 s, as in the control. The script of field-50 held at 0.2 s (the alarm after 4 evictions), and in that of field-51 all 20 openings ran.

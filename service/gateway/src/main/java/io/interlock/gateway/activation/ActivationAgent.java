@@ -27,10 +27,15 @@ public final class ActivationAgent implements ConnectionListener {
     /** After this long without a leader, every command that this gateway has received is past its delivery deadline. */
     private static final long ISOLATION_TIMEOUT_NS = MILLISECONDS.toNanos(OperatingTimes.DELIVERY_WINDOW_MS);
 
+    /** Exceeds an election, so that a change of leader causes no eviction. */
+    private static final long LEADERLESS_DIAL_DELAY_NS = SECONDS.toNanos(3);
+
     private final EventLoop loop;
     private final ActivationClient client;
     private final List<String> stations;
     private final boolean isProxied;
+    private final DialSuspension suspension;
+    private boolean isSuspensionReported;
     private @Nullable StationChannel channel;
     private Phase phase = Phase.DOWN;
     private Cancellable silenceTimer = () -> {};
@@ -44,6 +49,7 @@ public final class ActivationAgent implements ConnectionListener {
         this.client = client;
         this.stations = stations.stream().sorted().toList();
         this.isProxied = isProxied;
+        suspension = new DialSuspension(loop.getMonotonicTimeNs());
         lastLeaderlessActivationNs = loop.getMonotonicTimeNs() - LEADERLESS_ACTIVATION_INTERVAL_NS;
     }
 
@@ -62,8 +68,20 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     public boolean canActivateWithoutLeader() {
-        return phase == Phase.STANDBY
-                && client.isLeaderless()
+        return phase == Phase.STANDBY && isLeaderlessActivationDue();
+    }
+
+    /** Dials despite a suspension, if the SCADA could then activate the connection without a leader. */
+    public void dialWithoutLeader() {
+        if (!phase.isConnected()
+                && client.getLeaderSilenceNs() > LEADERLESS_DIAL_DELAY_NS
+                && isLeaderlessActivationDue()) {
+            suspension.requestLeaderlessDial(loop.getMonotonicTimeNs());
+        }
+    }
+
+    private boolean isLeaderlessActivationDue() {
+        return client.isLeaderless()
                 && !client.isActiveAtPeer(stations.getFirst())
                 && loop.getMonotonicTimeNs() - lastLeaderlessActivationNs >= LEADERLESS_ACTIVATION_INTERVAL_NS;
     }
@@ -81,8 +99,23 @@ public final class ActivationAgent implements ConnectionListener {
         loop.execute(isActive ? this::activateConnection : this::deactivateConnection);
     }
 
+    void setDialingSuspended(boolean isSuspended) {
+        loop.execute(() -> {
+            suspension.setSuspended(isSuspended);
+            reportSuspensionChange();
+        });
+    }
+
+    @Override
+    public boolean tryStartDialing() {
+        boolean isAllowed = suspension.tryStartDialing(isLeaderlessActivationDue());
+        reportSuspensionChange();
+        return isAllowed;
+    }
+
     @Override
     public void onConnect(StationChannel newChannel) {
+        suspension.recordConnection();
         channel = newChannel;
         setPhase(Phase.STANDBY);
     }
@@ -143,8 +176,16 @@ public final class ActivationAgent implements ConnectionListener {
         }
     }
 
+    private void reportSuspensionChange() {
+        if (isSuspensionReported != suspension.isInEffect()) {
+            setPhase(phase);
+        }
+    }
+
     private void setPhase(Phase newPhase) {
         phase = newPhase;
-        client.reportStatus(new ActivationClient.Status(this, stations, isProxied, newPhase, startNs));
+        isSuspensionReported = suspension.isInEffect();
+        client.reportStatus(
+                new ActivationClient.Status(this, stations, isProxied, newPhase, startNs, isSuspensionReported));
     }
 }

@@ -18,7 +18,13 @@ public final class ActivationClient implements LeaderChannel.Listener {
     /** Keyed by the first station of each outstation. */
     private final Map<String, Status> statusByStation = new LinkedHashMap<>();
 
-    record Status(ActivationAgent agent, List<String> stations, boolean isProxied, Phase phase, long startNs) {}
+    record Status(
+            ActivationAgent agent,
+            List<String> stations,
+            boolean isProxied,
+            Phase phase,
+            long startNs,
+            boolean isDialingSuspended) {}
 
     public ActivationClient(LeaderChannel leader, PeerGateways peers) {
         this.peers = peers;
@@ -52,6 +58,10 @@ public final class ActivationClient implements LeaderChannel.Listener {
 
     @Override
     public void onNewLeader() {
+        if (leader.getFormatLevel() < ReplicaToGateway.DialControl.FORMAT_LEVEL) {
+            // Such a leader, as after the restore of an old backup, would never end a suspension.
+            statusByStation.values().forEach(status -> status.agent().setDialingSuspended(false));
+        }
         if (!statusByStation.isEmpty()) {
             sendReport(statusByStation.values());
         }
@@ -66,6 +76,11 @@ public final class ActivationClient implements LeaderChannel.Listener {
                     status.agent().applyActivation(activation.isActive());
                 }
             }
+        } else if (message instanceof ReplicaToGateway.DialControl control) {
+            Status status = statusByStation.get(control.station());
+            if (status != null) {
+                status.agent().setDialingSuspended(control.isSuspended());
+            }
         }
     }
 
@@ -73,7 +88,11 @@ public final class ActivationClient implements LeaderChannel.Listener {
         long nowNs = leader.getLoop().getMonotonicTimeNs();
         leader.sendToLeader(new GatewayToReplica.ConnectionReport(statuses.stream()
                 .map(status -> new ConnectionState(
-                        status.stations(), status.isProxied(), status.phase(), nowNs - status.startNs()))
+                        status.stations(),
+                        status.isProxied(),
+                        status.phase(),
+                        nowNs - status.startNs(),
+                        status.isDialingSuspended()))
                 .toList()));
     }
 }

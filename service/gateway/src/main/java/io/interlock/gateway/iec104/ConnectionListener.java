@@ -12,6 +12,11 @@ public interface ConnectionListener {
         ConnectionListener createListener(Outstation outstation, DriverContext context, EventLoop loop);
     }
 
+    /** Returns false while a new connection would evict that of another gateway. The dialer then asks again. */
+    default boolean tryStartDialing() {
+        return true;
+    }
+
     /** Until {@link StationChannel#startTransfer}, the connection carries only test frames. */
     default void onConnect(StationChannel channel) {
         channel.startTransfer();

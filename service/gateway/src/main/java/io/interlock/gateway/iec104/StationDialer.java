@@ -23,6 +23,7 @@ final class StationDialer implements Cancellable {
 
     private static final long MIN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1100);
+    private static final long SUSPENSION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** After this long without a catalog, a SCADA proxy gets its connection anyway, to relay monitoring data. */
     private static final long PROXY_CATALOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -71,6 +72,12 @@ final class StationDialer implements Cancellable {
         if (hasCatalog()
                 && stationIds.stream().noneMatch(context.cluster().get().stations()::containsKey)) {
             scheduleAttempt();
+            return;
+        }
+        if (!listener.tryStartDialing()) {
+            monitors.forEach(monitor -> monitor.setProblem(
+                    "this gateway dials only to take over, because the station keeps only its newest connection"));
+            loop.schedule(SUSPENSION_CHECK_INTERVAL_NS, this::startAttempt);
             return;
         }
         Attempt attempt = new Attempt();

@@ -112,6 +112,11 @@ public final class ScadaProxy implements ConnectionListener {
     }
 
     @Override
+    public boolean tryStartDialing() {
+        return context.activation().tryStartDialing();
+    }
+
+    @Override
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
         executedCommands = new ExecutedCommands();
@@ -277,6 +282,7 @@ public final class ScadaProxy implements ConnectionListener {
                     || replicator == null
                     || replicator.isClaiming()
                     || !(activation.isStarted() || activation.canActivateWithoutLeader())) {
+                activation.dialWithoutLeader();
                 connection.close(INACTIVE_REASON);
             } else if (reserveSession()) {
                 session =

@@ -17,6 +17,9 @@ public interface LeaderChannel {
 
     EventLoop getLoop();
 
+    /** Returns the cluster's format level, or the oldest one without a leader. Call it on the event loop. */
+    int getFormatLevel();
+
     /** Drops {@code message} if there is no leader. Call it on the event loop. */
     void sendToLeader(GatewayToReplica message);
 

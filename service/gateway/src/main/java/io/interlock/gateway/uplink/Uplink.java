@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;
@@ -132,6 +133,11 @@ public final class Uplink implements LeaderChannel {
     @Override
     public EventLoop getLoop() {
         return loop;
+    }
+
+    @Override
+    public int getFormatLevel() {
+        return leader == null ? FormatLevel.OLDEST : leader.formatLevel;
     }
 
     @Override

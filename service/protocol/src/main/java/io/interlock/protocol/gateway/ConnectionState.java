@@ -1,5 +1,6 @@
 package io.interlock.protocol.gateway;
 
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
 
 /**
@@ -7,8 +8,18 @@ import java.util.List;
  *
  * @param stations the sorted ids of the stations that share the connection; the first identifies the outstation
  * @param timeSinceStartNs the time since STARTDT was confirmed, if {@link Phase#isStarted}
+ * @param isDialingSuspended true if a {@link ReplicaToGateway.DialControl} is in effect, and no earlier attempt is outstanding
  */
-public record ConnectionState(List<String> stations, boolean isProxied, Phase phase, long timeSinceStartNs) {
+public record ConnectionState(
+        List<String> stations,
+        boolean isProxied,
+        Phase phase,
+        long timeSinceStartNs,
+        @SinceLevel(value = 4, omittable = true) boolean isDialingSuspended) {
+    public ConnectionState(List<String> stations, boolean isProxied, Phase phase, long timeSinceStartNs) {
+        this(stations, isProxied, phase, timeSinceStartNs, false);
+    }
+
     /** A stage in the life cycle of the connection. */
     public enum Phase {
         DOWN,

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.KeepAliveReply.class, name = "keepAliveReply"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.DialControl.class, name = "dialControl"),
     @JsonSubTypes.Type(value = ReplicaToGateway.PeerAddresses.class, name = "peerAddresses"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogConfirmation.class, name = "eventLogConfirmation"),
@@ -140,6 +141,16 @@ public sealed interface ReplicaToGateway {
      */
     @SinceLevel(2)
     record Activation(List<String> stations, boolean isActive) implements ReplicaToGateway {}
+
+    /**
+     * Suspends or resumes the dialing of an outstation that keeps only its newest TCP connection. An open connection stays open.
+     *
+     * @param station the first of the outstation's {@link ConnectionState#stations}
+     */
+    @SinceLevel(DialControl.FORMAT_LEVEL)
+    record DialControl(String station, boolean isSuspended) implements ReplicaToGateway {
+        public static final int FORMAT_LEVEL = 4;
+    }
 
     /** The latest {@link GatewayToReplica.AddressReport} of each gateway, including those that have disconnected since. */
     @SinceLevel(4)

@@ -35,6 +35,7 @@ final class ActiveGatewaySelector {
 
     private final Environment environment;
     private final Map<String, Member> membersByGateway = new TreeMap<>();
+    private final SocketEvictionDetector socketEvictions = new SocketEvictionDetector();
     private List<String> stations = List.of();
     private boolean isProxied;
 
@@ -52,6 +53,8 @@ final class ActiveGatewaySelector {
 
     /** True from a working connection until the outstation ends one. The failure of a gateway starts no backoff. */
     private boolean isAcceptedByStation;
+
+    private boolean isConfirmedDuringAlarm;
 
     /** The leader's state and its connections to the gateways. */
     interface Environment {
@@ -74,6 +77,10 @@ final class ActiveGatewaySelector {
         void withdrawForeignMaster(String station);
 
         void sendActivation(String gateway, String station, boolean isActive);
+
+        boolean canSuspendDialing();
+
+        void sendDialControl(String gateway, String station, boolean isSuspended);
     }
 
     private record Timestamp(String gateway, long timeNs) {}
@@ -87,7 +94,14 @@ final class ActiveGatewaySelector {
         /** True if the gateway is about to close this connection, because a deactivation is on its way. */
         boolean isClosing;
 
-        Member(String gateway, Phase phase, long startNs) {
+        final boolean isSuspensionReported;
+
+        /** The reported value, until this leader sends another. */
+        boolean isSuspensionRequested;
+
+        Member(String gateway, Phase phase, long startNs, boolean isDialingSuspended) {
+            isSuspensionReported = isDialingSuspended;
+            isSuspensionRequested = isDialingSuspended;
             this.gateway = gateway;
             this.phase = phase;
             this.startNs = startNs;
@@ -102,9 +116,10 @@ final class ActiveGatewaySelector {
         stations = state.stations();
         isProxied = state.isProxied();
         Phase phase = state.phase();
-        Member member = new Member(gateway, phase, nowNs - state.timeSinceStartNs());
+        Member member = new Member(gateway, phase, nowNs - state.timeSinceStartNs(), state.isDialingSuspended());
         Member previous = membersByGateway.put(gateway, member);
         member.isClosing = previous != null && previous.isClosing && phase.isStarted();
+        recordSocketEvidence(previous, member, nowNs);
 
         if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
             countEviction(nowNs);
@@ -113,10 +128,42 @@ final class ActiveGatewaySelector {
             clearTimestamps(gateway);
         }
         isAcceptedByStation &= phase != Phase.ENDED_BY_STATION;
-        if (phase == Phase.ENDED_BY_STATION && previous != null && findActiveMember() == null && pendingStart == null) {
-            Member standby = findStandbyMember();
+        if (phase == Phase.ENDED_BY_STATION
+                && previous != null
+                && previous.phase != phase
+                && findActiveMember() == null
+                && pendingStart == null) {
+            Member standby = socketEvictions.isSuspected() ? null : findStandbyMember();
             suspectedEviction = standby == null ? null : new Timestamp(standby.gateway, nowNs);
+            if (areOthersSuspended(member)) {
+                countEviction(nowNs);
+                socketEvictions.revokeConfirmation();
+            }
         }
+    }
+
+    private void recordSocketEvidence(@Nullable Member previous, Member member, long nowNs) {
+        if (previous == null && member.isSuspensionReported) {
+            socketEvictions.adoptConfirmation();
+        } else if (previous != null && previous.phase.isConnected() != member.phase.isConnected()) {
+            boolean wasSuspected = socketEvictions.isSuspected();
+            socketEvictions.recordTransition(member.gateway, member.phase.isConnected(), nowNs);
+            if (!wasSuspected && socketEvictions.isSuspected()) {
+                suspectedEviction = null;
+                lastEvictionNs = null;
+            }
+        }
+    }
+
+    /** Returns true if there is another gateway, and none can have evicted {@code evicted}. */
+    private boolean areOthersSuspended(Member evicted) {
+        return membersByGateway.size() > 1
+                && membersByGateway.values().stream()
+                        .allMatch(member -> member.equals(evicted)
+                                || (member.isSuspensionReported
+                                        && member.isSuspensionRequested
+                                        && !member.phase.isConnected()
+                                        && environment.isGatewayResponsive(member.gateway)));
     }
 
     void removeGateway(String gateway) {
@@ -137,6 +184,7 @@ final class ActiveGatewaySelector {
     }
 
     private void updateSelection(boolean isUrgent, long nowNs) {
+        updateDialing(nowNs);
         if (suspectedEviction != null && nowNs - suspectedEviction.timeNs() >= SURVIVAL_PERIOD_NS) {
             countEviction(nowNs);
         }
@@ -154,12 +202,45 @@ final class ActiveGatewaySelector {
             return;
         }
         Member standby = findStandbyMember();
-        if (standby != null
-                && (isUrgent || !isBackingOff(nowNs))
-                && stations.stream().noneMatch(station -> environment.isAwaitingGateway(station, standby.gateway))) {
+        if (standby != null && (isUrgent || !isBackingOff(nowNs)) && !isAwaitingGateway(standby)) {
             pendingStart = new Timestamp(standby.gateway, nowNs);
             environment.sendActivation(standby.gateway, stations.getFirst(), true);
         }
+    }
+
+    /** The connected gateway is suspended too, so that it does not evict its successor if it loses the replicas. */
+    private void updateDialing(long nowNs) {
+        socketEvictions.recordConnectionCount(
+                membersByGateway.values().stream()
+                        .filter(member -> member.phase.isConnected()
+                                && member.phase != Phase.SILENT
+                                && environment.isGatewayResponsive(member.gateway))
+                        .count(),
+                nowNs);
+        // A foreign master that has gone may have caused the evidence.
+        if (isConfirmedDuringAlarm && !hasForeignMaster()) {
+            socketEvictions.revokeConfirmation();
+        }
+        boolean isSingleSocket = socketEvictions.isConfirmed() && environment.canSuspendDialing();
+        isConfirmedDuringAlarm = isSingleSocket && hasForeignMaster();
+        for (Member member : membersByGateway.values()) {
+            boolean isSuspended = isSingleSocket
+                    && (member.phase.isConnected()
+                            || hasWorkingConnection()
+                            || (member.isSuspensionRequested && isAwaitingGateway(member)));
+            if (isSuspended != member.isSuspensionRequested) {
+                member.isSuspensionRequested = isSuspended;
+                environment.sendDialControl(member.gateway, stations.getFirst(), isSuspended);
+            }
+        }
+    }
+
+    private boolean hasWorkingConnection() {
+        return membersByGateway.values().stream().anyMatch(member -> member.phase.isConnected() && !hasFailed(member));
+    }
+
+    private boolean isAwaitingGateway(Member standby) {
+        return stations.stream().anyMatch(station -> environment.isAwaitingGateway(station, standby.gateway));
     }
 
     /** A stale station whose data still flows has a busy link, which a takeover would only load further, unless the delay is in the gateway's uplink. */

@@ -168,6 +168,19 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 .add(station);
     }
 
+    @Override
+    public boolean canSuspendDialing() {
+        return sequencer.getSpeculativeState().getFormatLevel() >= ReplicaToGateway.DialControl.FORMAT_LEVEL;
+    }
+
+    @Override
+    public void sendDialControl(String gateway, String station, boolean isSuspended) {
+        GatewaySession session = sessionByGateway.get(gateway);
+        if (session != null) {
+            session.sendMessage(new ReplicaToGateway.DialControl(station, isSuspended));
+        }
+    }
+
     /** Stops waiting for {@code gateway}, which was active for {@code station} in the previous term. */
     void abandonGateway(String gateway, String station) {
         abandonTimesNsByStation.put(station, loop.getMonotonicTimeNs());

@@ -84,6 +84,20 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
         assertThat(findAlarm()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 200, 400, 600, 1_000})
+    void standbyConnectionReturnsAfterAForeignMasterHasGone(int intervalMs) {
+        for (int elapsedMs = 0; elapsedMs < 15_000; elapsedMs += intervalMs) {
+            outstation.active.connection.close("another master has started");
+            runForMs(intervalMs);
+        }
+        assertThat(findAlarm()).isNotNull();
+        runForMs(110_000);
+
+        assertThat(findAlarm()).isNull();
+        assertThat(getLink().gateways()).hasSize(2);
+    }
+
     @Test
     void masterThatEvictsEachConnectionAtOnceRaisesTheAlarm() {
         for (int eviction = 0; eviction < 100 && findAlarm() == null; eviction++) {

@@ -4,6 +4,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.transport.Cancellable;
+import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
 import java.util.ArrayList;
@@ -39,6 +40,10 @@ final class SingleMasterOutstation {
 
     boolean queuesEvents;
     boolean evictsConnections = true;
+
+    /** Whether each new TCP connection closes the earlier ones. */
+    boolean keepsOnlyNewestSocket;
+
     int executeCount;
     boolean rejectsCommands;
     /** Returns true if it has handled a request instead of this class. */
@@ -87,6 +92,16 @@ final class SingleMasterOutstation {
         Session(EventLoop loop) {
             super(loop, LinkLayer.Role.CONTROLLED);
             sessions.add(this);
+        }
+
+        @Override
+        public void onOpen(Connection openedConnection) {
+            if (keepsOnlyNewestSocket) {
+                sessions.stream()
+                        .filter(other -> other.connection != null)
+                        .forEach(other -> other.connection.close("a newer connection replaces this one"));
+            }
+            super.onOpen(openedConnection);
         }
 
         @Override
