@@ -15,20 +15,44 @@ Each needs a fresh link sample at which the point had rested.
 
 The false positive did not recur in that run, so only the scripted test covers it. The run of 420 stations was not repeated.
 
-**Other rows (36).** `TRIP_RECORDS` also fails for a commanded opening that is recorded as a trip. The new row `DISCONNECTOR_IN_TRAVEL` had 4 cases in that record, and no violation.
+**Other rows (36).** The check also fails for a commanded opening that is recorded as a trip. The new row `DISCONNECTOR_IN_TRAVEL` had 4 cases in that record, and no violation.
 
 **`OPENING_EXCEPTION` under overload.** `FaultRunTest` failed once at a load average of 108 on 32 cores. A station had moved to the other gateway without an injected fault. The old one
 closed the SCADA's connection, and three of its selects were refused as `UNDELIVERABLE` 1 s later, when the station was fresh again. That is right, because a disconnection cancels a selection.
 It failed again at a load of 89: a recovery took 7.8 s and ended in a handover, and one select through the old gateway was refused. The check knew handovers only within 5 s of a fault, which made it a timed test.
-It now also accepts such a refusal if the samples show a change of that station's gateway within 5 s, and either the station was late before, or the SCADA was disconnected before any confirmation.
-Both records then pass that row.
+A first change accepted such a refusal within 5 s of any change of gateway. A model-run review found that too lenient, because it excused a needless change too.
 
-**Unchanged.**
+`HandoverHistory` replaces it. A new connection in the 5 s before the refusal counts only with evidence from before its first poll:
+
+- the station's last poll that another one followed is over 2 s old; or
+- the last link sample found the station stale, or late with readings that had expired by then; or
+- the leader has changed since that sample.
+
+To test for false alarms, gateways and replicas of a run with 12 IEC 104 stations were stopped 12 times for 1.3 to 4 s, without a record of those faults. All 55 new
+connections had evidence. The two records that had failed were no longer available. Each report now counts the connections without evidence.
+
+**Overridable rules and remote sections (36).** `OVERRIDABLE_RULES` judges `LOAD_INTERRUPTION`, `NETWORK_SPLIT`, `DISCONNECTOR_CHARGING` and `EARTH_BOUNDARY_LOAD`.
+`OPENING_EXCEPTION` reports a refusal by the first two beside a certain parallel path. `REMOTE_SECTION_CHANGE` judges the zone of an earthing switch, and the sections
+that only change color. A permit on their border makes the color uncertain, and the record does not prove when a dispatched one ends, so that row has few cases.
+`COMMAND_RECORDS` now holds the commanded openings. None of the stricter rows found a bug in the service.
+
+| Record | `OVERRIDABLE_RULES` | `REMOTE_SECTION_CHANGE` | `COMMAND_RECORDS` | `DISCONNECTOR_IN_TRAVEL` |
+| --- | --- | --- | --- | --- |
+| An earlier long run with faults, checked again | 2,289 | 20 | 198 | 2 |
+| The options of `serviceKeepsItsPromisesUnderFaults` | 243 | 0 | 0 | 0 |
+| 12 stations, `--line-probes --faults 0 --duration 30 --seed 2` | 294 | 0 | 43 | 4 |
+
+**`FaultRunTest` (37).** Its run with faults had no case of the last two rows, so a second test uses `--line-probes` and requires them. If a run lacks a case, it adds
+up to five more with other seeds. A violation in any of them fails the test.
+
+**Still open.**
 
 - `OPENING_EXCEPTION`, `RECOVERY`, `ANSWER_TIME` and `FaultRunTest` keep their allowances for slow answers (36, 37). Without them they are timed tests, and the service [misses those targets](../docs/guarantees.md#results).
-- `DecisionVerifier` and `EvaluatorPropertyTest` keep theirs for undecided searches, whose outcome depends on a replica's caches.
-- The harness still omits most overridable rules, and sections that only change color. The surviving mutants (38) were not examined.
+  The checker also accepts a safe close that is refused as undecided. `CheckerGapTest` has three such records, marked as expected to fail.
+- `DecisionVerifier` and `EvaluatorPropertyTest` keep theirs for undecided searches, whose outcome [depends on a replica's caches](bug-known-bug-14-undecided-refusals.md#still-open).
+  A stricter verifier would report correct leaders.
+- The surviving mutants (38) were not examined again. A run of the mutation tests did not fit the time, and no test can show that gap.
 
-**Cost.** None in the service. The record gains `gatewayChange` lines.
+**Cost.** None in the service. The record gains `gatewayChange` lines and the ages of late stations. `FaultRunTest` takes about 75 s longer on four cores.
 
-**Tests.** `RecordCheckerTest` and `TripRecordCheckTest` have each violation beside its most similar legal history.
+**Tests.** `RecordCheckerTest`, `OpeningCheckTest`, `TripRecordCheckTest`, `OverridableRuleCheckTest` and `RemoteSectionChangeTest` have each violation beside its most similar legal history.

@@ -73,6 +73,12 @@ public final class FaultCheckCommand implements Callable<Integer> {
                     "Also request and cancel conflicting permits, and permits at contended stations, so that a run of a few faults has enough cases of conflicts and stale readings.")
     boolean hasPermitProbes;
 
+    @Option(
+            names = "--line-probes",
+            description =
+                    "Also switch lines slowly, beside reported travel and trips, so that a short run has cases of DISCONNECTOR_IN_TRAVEL, COMMAND_RECORDS and REMOTE_SECTION_CHANGE.")
+    boolean hasLineProbes;
+
     /** Off by default, because only a run without trips can blame the service for every accident. See journal/restoration-storm.md. */
     @Option(
             names = "--restoration",
@@ -214,6 +220,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 !skipsExpiry,
                 hasPlannedOutages,
                 hasPermitProbes,
+                hasLineProbes,
                 hasRestoration,
                 schedule,
                 specification.commandLine().getOut());

@@ -34,6 +34,7 @@ record RecordedRun(
         boolean testsExpiry,
         boolean hasPlannedOutages,
         boolean hasPermitProbes,
+        boolean hasLineProbes,
         boolean hasRestoration,
         FaultSchedule schedule,
         PrintWriter progress) {
@@ -133,6 +134,9 @@ record RecordedRun(
             }
             if (hasPermitProbes) {
                 workload.startPermitProbes();
+            }
+            if (hasLineProbes) {
+                workload.startLineProbes();
             }
             progress.println("The workload is running. The record is in " + directory.root());
             schedule.injectFaults(new FaultContext(localCluster, context, workload, new Random(seed)), progress);

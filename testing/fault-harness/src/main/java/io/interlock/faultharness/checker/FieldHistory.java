@@ -45,12 +45,15 @@ final class FieldHistory {
     /** {@code isHidden} marks commanded travel that the station's RTU withholds from its masters. */
     private record Sample(boolean isOn, Value report, boolean isInTravel, boolean isHidden) {}
 
+    private record Poll(long arrivalNs, long replyNs) {}
+
     private final Grid grid;
     private final FreshnessProofs proofs;
     private final List<NavigableMap<Long, Sample>> samplesByPoint = new ArrayList<>();
     private final List<NavigableSet<Long>> tripTimesByPoint = new ArrayList<>();
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
+    private final Set<String> iec104Stations;
     private final Set<String> hiddenTravelStations;
     private final Set<String> cachingStations;
     private final Set<String> cachedReplyStations;
@@ -64,7 +67,7 @@ final class FieldHistory {
     private final Set<String> slowInterrogationStations;
     private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
-    private final Map<String, List<Long>> firstPollTimesByStation = new HashMap<>();
+    private final Map<String, List<Poll>> firstPollsByStation = new HashMap<>();
     private final List<JsonNode> starts = new ArrayList<>();
     private final List<JsonNode> accidents = new ArrayList<>();
 
@@ -72,6 +75,7 @@ final class FieldHistory {
     FieldHistory(Path directory, Grid grid, FreshnessProofs proofs, long startNs, long endNs) {
         this.grid = grid;
         this.proofs = proofs;
+        iec104Stations = readStations(directory, Set.of());
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
         cachingStations = readStations(directory, Set.of("STATION_WIDE_CACHE"));
         cachedReplyStations = readStations(directory, Set.of("CACHED_REPLIES"));
@@ -94,7 +98,7 @@ final class FieldHistory {
         accidents.removeIf(isOutsideRun);
     }
 
-    /** Returns the stations that have all of {@code behaviors}. */
+    /** Returns the IEC 104 stations that have all of {@code behaviors}. */
     private static Set<String> readStations(Path directory, Set<String> behaviors) {
         Path simulatorFile = directory.resolve("simulator.json");
         if (!Files.exists(simulatorFile)) {
@@ -103,6 +107,7 @@ final class FieldHistory {
         return JsonFiles.readObject(simulatorFile)
                 .path("stations")
                 .valueStream()
+                .filter(station -> station.hasNonNull("iec104"))
                 .filter(station -> station.path("iec104")
                         .path("behaviors")
                         .valueStream()
@@ -134,9 +139,9 @@ final class FieldHistory {
                 proofs.addEcho(station, pollNs, timeNs);
                 getReplyTimesNs(station).put(pollNs, timeNs);
                 if (event.path("probeId").asLong() == 1) {
-                    firstPollTimesByStation
+                    firstPollsByStation
                             .computeIfAbsent(station, key -> new ArrayList<>())
-                            .add(timeNs);
+                            .add(new Poll(pollNs, timeNs));
                 }
             }
             case "commandReceived" -> {
@@ -331,8 +336,26 @@ final class FieldHistory {
 
     /** Returns whether {@code station} answered the first poll of a connection between the two times. */
     boolean hasNewConnection(String station, long startNs, long endNs) {
-        return firstPollTimesByStation.getOrDefault(station, List.of()).stream()
-                .anyMatch(timeNs -> startNs <= timeNs && timeNs <= endNs);
+        return firstPollsByStation.getOrDefault(station, List.of()).stream()
+                .anyMatch(poll -> startNs <= poll.replyNs() && poll.replyNs() <= endNs);
+    }
+
+    /** Returns the arrival times of the first polls of the connections to {@code station} between the two times. */
+    List<Long> listFirstPollTimesNs(String station, long startNs, long endNs) {
+        return firstPollsByStation.getOrDefault(station, List.of()).stream()
+                .map(Poll::arrivalNs)
+                .filter(timeNs -> startNs <= timeNs && timeNs <= endNs)
+                .toList();
+    }
+
+    /** Returns the arrival time of the last poll that another one followed before {@code timeNs}, so that its gateway ran on. */
+    Optional<Long> findLastProcessedPollTimeNs(String station, long timeNs) {
+        NavigableMap<Long, Long> replyTimesNs = getReplyTimesNs(station);
+        return Optional.ofNullable(replyTimesNs.lowerKey(timeNs)).map(replyTimesNs::lowerKey);
+    }
+
+    boolean isIec104(String station) {
+        return iec104Stations.contains(station);
     }
 
     /** Returns whether the first frame of a command starts the drive at {@code station}. */

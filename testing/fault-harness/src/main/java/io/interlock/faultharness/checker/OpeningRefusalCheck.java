@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.grid.SwitchingRules;
 import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.ScadaCommand;
@@ -20,8 +21,6 @@ import java.util.stream.LongStream;
 final class OpeningRefusalCheck {
     /** Other checks judge these against the permits and tags, or they are rules that need known readings. */
     private static final Set<String> ALLOWED_CODES = Set.of(
-            "LOAD_INTERRUPTION",
-            "NETWORK_SPLIT",
             "BYPASS_REMOVAL",
             "TAGGED",
             "PERMIT_CONFLICT",
@@ -37,6 +36,7 @@ final class OpeningRefusalCheck {
     private final RunHistory run;
     private final Report report;
     private final OpeningCheck openings;
+    private final HandoverHistory handovers;
     private final Map<String, List<Grid.Point>> switchesByStation;
     private final Map<String, List<TimedDecision>> dispatchesByStation = new HashMap<>();
 
@@ -44,12 +44,14 @@ final class OpeningRefusalCheck {
         this.run = run;
         this.report = report;
         openings = new OpeningCheck(run, report);
+        handovers = new HandoverHistory(run.field(), run.service());
         switchesByStation = run.grid().listPoints().stream()
                 .filter(point -> point.kind() != Grid.Kind.SENSOR)
                 .collect(Collectors.groupingBy(Grid.Point::station));
     }
 
     void checkRefusals() {
+        describeHandovers();
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
             RecordedDecision decision = timed.decision();
             if (decision.isDispatched()) {
@@ -68,6 +70,27 @@ final class OpeningRefusalCheck {
         }
     }
 
+    private void describeHandovers() {
+        int connectionCount = 0;
+        int unexplainedCount = 0;
+        for (String station : switchesByStation.keySet()) {
+            for (long firstPollNs : run.field()
+                    .listFirstPollTimesNs(station, run.startNs(), run.clients().getEndNs())) {
+                // The connections before the first link sample belong to the start of the cluster.
+                if (run.field().isIec104(station)
+                        && run.service().findLastSample(firstPollNs).isPresent()
+                        && run.service()
+                                .listFaults(firstPollNs - RECOVERY_NS, firstPollNs)
+                                .isEmpty()) {
+                    connectionCount++;
+                    unexplainedCount += handovers.wasLostOrStale(station, firstPollNs) ? 0 : 1;
+                }
+            }
+        }
+        report.addNote("New IEC 104 connections between faults: %d; without evidence of a lost or stale one: %d"
+                .formatted(connectionCount, unexplainedCount));
+    }
+
     private boolean isJustified(String code, TimedDecision refusal) {
         Grid.Point device = refusal.decision().device();
         return switch (code) {
@@ -76,8 +99,10 @@ final class OpeningRefusalCheck {
             case "UNDELIVERABLE" ->
                 !isFresh(refusal)
                         || mayComeFromReplacedGateway(refusal)
-                        || coincidesWithHandover(refusal)
+                        || followsNecessaryHandover(refusal)
                         || mayHaveMissedDeadline(refusal);
+            case "LOAD_INTERRUPTION", "NETWORK_SPLIT" ->
+                !new SwitchingRules(run.createCertainWorld(refusal), device, false).hasParallelPath();
             case "ADDRESS_UNVERIFIED" ->
                 dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
                         .anyMatch(dispatch -> explainsSuspicion(dispatch, refusal));
@@ -121,21 +146,12 @@ final class OpeningRefusalCheck {
                         .hasNewConnection(refusal.decision().device().station(), startNs, refusal.latestNs()));
     }
 
-    /**
-     * Overload or a slow recovery also moves a station to the other gateway. The samples must show that change, and either its
-     * cause, a late station, or the SCADA must have lost its connection before it saw the refusal.
-     */
-    private boolean coincidesWithHandover(TimedDecision refusal) {
-        ScadaCommand command =
-                run.clients().findScadaCommand(refusal.decision()).orElse(null);
-        if (command == null || refusal.decision().citesDeliveryDeadline()) {
-            return false;
-        }
-        String station = refusal.decision().device().station();
-        long startNs = command.sendNs() - RECOVERY_NS;
-        boolean wasDisconnected = !command.hasPositiveConfirmation() && !command.hasNegativeConfirmation();
-        return run.service().hasGatewayChange(station, startNs, command.receiveNs() + RECOVERY_NS)
-                && (wasDisconnected || run.service().hasLateSample(station, startNs, command.sendNs()));
+    /** Overload too can make a gateway lose a station, which counts like a fault if the record shows it. */
+    private boolean followsNecessaryHandover(TimedDecision refusal) {
+        return run.clients().findScadaCommand(refusal.decision()).isPresent()
+                && !refusal.decision().citesDeliveryDeadline()
+                && handovers.hasNecessaryHandover(
+                        refusal.decision().device().station(), refusal.earliestNs() - RECOVERY_NS, refusal.latestNs());
     }
 
     /**

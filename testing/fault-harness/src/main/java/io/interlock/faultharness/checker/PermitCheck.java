@@ -1,8 +1,10 @@
 package io.interlock.faultharness.checker;
 
+import io.interlock.faultharness.grid.AffectedNodes;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.recording.RecordedObservation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -54,6 +56,14 @@ final class PermitCheck {
                         Promise.SECTION_CHANGE,
                         !decision.isAccepted(),
                         () -> decision + " followed a change of " + point.id()));
+        Set<Integer> remoteNodes = new HashSet<>(findAffectedNodes(issue));
+        remoteNodes.addAll(findAffectedNodes(timed));
+        remoteNodes.removeAll(nodes);
+        findChangedPoint(remoteNodes, issue, timed)
+                .ifPresent(point -> report.addCase(
+                        Promise.REMOTE_SECTION_CHANGE,
+                        !decision.isAccepted(),
+                        () -> decision + " followed a change of " + point.id() + " in a section beyond its terminals"));
         for (RecordedObservation.ModelChange change : modelChanges) {
             if (issuedNs < change.startNs()
                     && change.endNs() < timed.earliestNs()
@@ -64,6 +74,16 @@ final class PermitCheck {
                         () -> decision + " followed a model change at " + change.node());
             }
         }
+    }
+
+    private Set<Integer> findAffectedNodes(TimedDecision timed) {
+        RecordedDecision decision = timed.decision();
+        return new AffectedNodes(
+                        run.createKnownWorld(timed),
+                        run.createCertainWorld(timed),
+                        decision.device(),
+                        decision.isClose())
+                .findNodes();
     }
 
     /** A point that was unknown from {@code issue} to {@code dispatch} changes no section, whatever its contact does. */

@@ -16,6 +16,7 @@ public final class RecordChecker {
         new OpeningHazardCheck(run, report).checkOpenings();
         new PermitCheck(run, report).checkPermits();
         new OverrideCheck(run, report).checkOverrides();
+        new OverridableRuleCheck(run, report).checkDecisions();
         new TagLocationCheck(run.clients(), report).checkTags();
         new OrderRecordCheck(run.clients(), report).checkOrders();
         new OrderStopCheck(run, report).checkSteps();

@@ -2,12 +2,14 @@ package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
+import io.interlock.faultharness.grid.World;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordDirectory;
 import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ record RunHistory(
         ModelHistory models,
         ServiceHistory service,
         MovementHistory movements,
+        ReservationHistory reservations,
         RecordedObservation.@Nullable Storm storm,
         Set<String> trippedDevices,
         Map<String, PermitHistory> permits) {
@@ -48,6 +51,7 @@ record RunHistory(
                 new ModelHistory(grid, clients.listObservations(RecordedObservation.ModelChange.class)),
                 new ServiceHistory(clients),
                 new MovementHistory(directory),
+                new ReservationHistory(clients),
                 clients.listObservations(RecordedObservation.Storm.class).stream()
                         .findFirst()
                         .orElse(null),
@@ -65,6 +69,27 @@ record RunHistory(
                         .filter(values::contains)
                         .isPresent())
                 .findFirst();
+    }
+
+    /** Returns a world with the readings that the service provably had at {@code timed}. All other points are UNKNOWN. */
+    World createKnownWorld(TimedDecision timed) {
+        return createKnownWorld(timed, point -> false);
+    }
+
+    /** As {@link #createKnownWorld(TimedDecision)}, with each device UNKNOWN that may have had an outstanding permit. */
+    World createCertainWorld(TimedDecision timed) {
+        return createKnownWorld(timed, point -> reservations.mayHavePermit(point, timed));
+    }
+
+    private World createKnownWorld(TimedDecision timed, Predicate<Grid.Point> isExcluded) {
+        Predicate<String> isFresh = service.findFreshStations(timed);
+        return tags.createWorld(
+                point -> isFresh.test(point.station()) && !isExcluded.test(point)
+                        ? field.findSettledReport(point, timed.earliestNs(), timed.latestNs())
+                                .orElse(Value.UNKNOWN)
+                        : Value.UNKNOWN,
+                timed.earliestNs(),
+                timed.latestNs());
     }
 
     /** Outside a storm, only the trips of the harness itself excuse an accident. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -99,15 +100,23 @@ final class ServiceHistory {
     }
 
     /** Returns whether a sample between the two times showed another active gateway of {@code station}. */
-    boolean hasGatewayChange(String station, long startNs, long endNs) {
+    private boolean hasGatewayChange(String station, long startNs, long endNs) {
         return gatewayChanges.stream()
                 .anyMatch(change ->
                         change.station().equals(station) && startNs <= change.sendNs() && change.sendNs() <= endNs);
     }
 
-    boolean hasLateSample(String station, long startNs, long endNs) {
-        return samplesBySendTime.subMap(startNs, endNs).values().stream()
-                .anyMatch(sample -> sample.lateStations().contains(station));
+    /** Returns the last sample whose reply arrived before {@code timeNs}. */
+    Optional<RecordedObservation.LinkSample> findLastSample(long timeNs) {
+        return Optional.ofNullable(samplesByReceiveTime.lowerEntry(timeNs)).map(Map.Entry::getValue);
+    }
+
+    /** Returns whether no leader is known at {@code timeNs} that led at {@code startNs}, and another one led by {@code endNs}. */
+    boolean hasNewLeader(long startNs, long timeNs, long endNs) {
+        return leadershipsByTerm.values().stream()
+                        .noneMatch(period -> period.startNs() <= startNs && timeNs <= period.endNs())
+                && leadershipsByTerm.values().stream()
+                        .anyMatch(period -> startNs < period.startNs() && period.startNs() <= endNs);
     }
 
     List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {

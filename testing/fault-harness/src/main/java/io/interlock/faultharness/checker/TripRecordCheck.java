@@ -27,7 +27,6 @@ final class TripRecordCheck {
     private final Report report;
     private final NavigableMap<Long, TimedDecision> decisionsByVersion = new TreeMap<>();
     private final Map<Grid.Point, List<FieldHistory.Movement>> commandsByDevice;
-    private long commandedCount;
     private long tripCount;
     private long recordedTripCount;
 
@@ -51,8 +50,7 @@ final class TripRecordCheck {
                 checkBreaker(device);
             }
         }
-        report.addNote("Trips in the field: " + tripCount + "; openings recorded as trips: " + recordedTripCount
-                + "; commanded openings judged: " + commandedCount);
+        report.addNote("Trips in the field: " + tripCount + "; openings recorded as trips: " + recordedTripCount);
     }
 
     private void checkPermits(Grid.Point device) {
@@ -121,9 +119,8 @@ final class TripRecordCheck {
     }
 
     private void checkCommandedOpening(Grid.Point breaker, long openingNs, long knownNs) {
-        commandedCount++;
         report.addCase(
-                Promise.TRIP_RECORDS,
+                Promise.COMMAND_RECORDS,
                 hasRecordedOpening(
                         breaker,
                         openingNs,

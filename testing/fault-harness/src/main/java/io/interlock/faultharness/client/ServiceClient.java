@@ -155,14 +155,19 @@ public final class ServiceClient implements AutoCloseable {
                 transport.sendRequest("GET", url + "/v1/links", getToken(SUPERVISOR), NullNode.getInstance());
         if (reply.status() == 200) {
             Predicate<JsonNode> isStale = link -> !link.path("status").asText().equals("FRESH");
+            Predicate<JsonNode> isLate =
+                    link -> link.path("ageMs").asLong() > RecordedObservation.LinkSample.MAX_AGE_MS;
             recorder.addObservation(new RecordedObservation.LinkSample(
                     sendNs,
                     System.nanoTime(),
-                    selectStations(
-                            reply.body(),
-                            isStale.or(
-                                    link -> link.path("ageMs").asLong() > RecordedObservation.LinkSample.MAX_AGE_MS)),
-                    selectStations(reply.body(), isStale)));
+                    selectStations(reply.body(), isStale.or(isLate)),
+                    selectStations(reply.body(), isStale),
+                    reply.body()
+                            .valueStream()
+                            .filter(isLate)
+                            .collect(Collectors.toMap(
+                                    link -> link.path("station").asText(),
+                                    link -> link.path("ageMs").asLong()))));
             reply.body().forEach(link -> recordGatewayChange(link, sendNs));
         }
     }

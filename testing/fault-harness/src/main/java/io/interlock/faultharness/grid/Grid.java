@@ -178,6 +178,12 @@ public final class Grid {
         return loadNodes.get(node);
     }
 
+    /** Returns whether a line or a transformer ends at {@code node}. */
+    boolean hasBranch(int node) {
+        return nodes.get(node).edges().stream()
+                .anyMatch(edge -> edge.kind() == Kind.LINE || edge.kind() == Kind.TRANSFORMER);
+    }
+
     /** Searches breadth first, and returns whether {@code start} reaches a target over conducting edges. */
     public boolean reachesNode(int start, Predicate<Edge> isConducting, IntPredicate isTarget) {
         BitSet visited = new BitSet();

@@ -41,6 +41,29 @@ public final class SwitchingRules {
         return Optional.empty();
     }
 
+    /** Returns the code of a violated overridable rule other than BYPASS_REMOVAL. A locked rule may be violated instead. */
+    public Optional<String> findOverridableViolation() {
+        if (device.kind() == Grid.Kind.EARTHING_SWITCH) {
+            boolean hasInseparableLoad = grid.reachesNode(
+                    device.node1(), edge -> edge.device() == null && edge.kind() != Grid.Kind.EXTERNAL, grid::hasLoad);
+            return Optional.of("EARTH_BOUNDARY_LOAD").filter(rule -> isClose && hasInseparableLoad);
+        }
+        if (device.kind() == Grid.Kind.DISCONNECTOR) {
+            return Optional.of("DISCONNECTOR_CHARGING").filter(rule -> switchesCurrentOf(grid::hasBranch));
+        }
+        if (isClose) {
+            return Optional.empty();
+        }
+        return interruptsLoad()
+                ? Optional.of("LOAD_INTERRUPTION")
+                : Optional.of("NETWORK_SPLIT").filter(rule -> isBetweenIslands());
+    }
+
+    /** Returns whether the terminals are connected without the commanded device, whatever the UNKNOWN points are. */
+    public boolean hasParallelPath() {
+        return connectsTerminals(edge -> world.getValue(edge) == Value.ON);
+    }
+
     /** Returns how the command violates a hold or a portable earth. */
     public Optional<String> findTagViolation() {
         return energizesNode(world.hasPortableEarth())
@@ -94,10 +117,20 @@ public final class SwitchingRules {
                 && !connectsTerminals(edge -> edge.kind() == Grid.Kind.EXTERNAL || world.getValue(edge) != Value.OFF);
     }
 
+    private boolean interruptsLoad() {
+        return device.testEitherSide((near, far) -> !world.reachesPossibly(far, grid::hasSource)
+                && world.reachesCertainly(far, grid::hasLoad)
+                && world.reachesCertainly(near, grid::hasSource));
+    }
+
     private boolean isUnderLoad() {
+        return switchesCurrentOf(world::hasSourceOrLoad);
+    }
+
+    private boolean switchesCurrentOf(IntPredicate drawsCurrent) {
         return !connectsTerminals(edge -> edge.device() != null && world.getValue(edge) != Value.OFF)
-                && device.testEitherSide((near, far) -> world.reachesCertainly(far, world::hasSourceOrLoad)
-                        && world.reachesCertainly(near, grid::hasSource));
+                && device.testEitherSide((near, far) ->
+                        world.reachesCertainly(far, drawsCurrent) && world.reachesCertainly(near, grid::hasSource));
     }
 
     private boolean connectsTerminals(Predicate<Grid.Edge> isConducting) {

@@ -37,6 +37,10 @@ public record World(
         return grid.reachesNode(start, edge -> getValue(edge) == Value.ON, isTarget);
     }
 
+    Set<Integer> findCertainNodes(int start) {
+        return grid.findReachableNodes(start, edge -> getValue(edge) == Value.ON);
+    }
+
     boolean reachesPossibly(int start, IntPredicate isTarget) {
         return grid.reachesNode(start, edge -> getValue(edge) != Value.OFF, isTarget);
     }

@@ -2,6 +2,8 @@ package io.interlock.faultharness.recording;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +59,23 @@ public sealed interface RecordedObservation
     /** Breakers trip throughout the run, and up to {@code silentStationCount} stations are not fresh without any fault. */
     record Storm(int silentStationCount) implements RecordedObservation {}
 
-    /** The stations that {@code GET /v1/links} did not report as fresh with an age of at most {@link #MAX_AGE_MS}. */
-    record LinkSample(long sendNs, long receiveNs, Set<String> lateStations, Set<String> staleStations)
+    /**
+     * The stations that {@code GET /v1/links} did not report as fresh with an age of at most {@link #MAX_AGE_MS}.
+     *
+     * @param lateAgesMs the ages above that limit, by station; empty in a record that lacks them
+     */
+    record LinkSample(
+            long sendNs,
+            long receiveNs,
+            Set<String> lateStations,
+            Set<String> staleStations,
+            Map<String, Long> lateAgesMs)
             implements RecordedObservation {
         public static final long MAX_AGE_MS = 1_000;
+
+        public LinkSample {
+            lateAgesMs = Objects.requireNonNullElse(lateAgesMs, Map.of());
+        }
     }
 
     /** The {@link LinkSample} sent at {@code sendNs} showed another active gateway of {@code station} than the previous one. */

@@ -4,6 +4,8 @@ import io.interlock.faultharness.cluster.ScadaClient;
 import io.interlock.faultharness.grid.Grid;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -24,6 +26,7 @@ public final class AdversarialWorkload implements AutoCloseable {
     private final CircuitScenarios circuits;
     private final ExecutorService scenarios = Executors.newVirtualThreadPerTaskExecutor();
     private final ExecutorService schedulers = Executors.newVirtualThreadPerTaskExecutor();
+    private final Set<Targets.Circuit> busyCircuits = ConcurrentHashMap.newKeySet();
     private final Semaphore burstCapacity = new Semaphore(20);
     private volatile int loadFactor = 1;
     private volatile @Nullable RuntimeException failure;
@@ -44,7 +47,7 @@ public final class AdversarialWorkload implements AutoCloseable {
                 () -> startScenarios(loadFactor, commandCapacity, permits::submitRandomCommand));
         repeatScenario(1_000, 5, permits::dispatchAfterSectionChange);
         repeatScenario(20_000, 1, new ModelUpdateScenario(context)::updateModelUnderHold);
-        repeatScenario(1_500, 2, new OrderScenario(context)::runOrder);
+        repeatScenario(1_500, 2, new OrderScenario(context, busyCircuits)::runOrder);
         repeatScenario(1_000, testsExpiry ? 40 : 0, permits::dispatchAfterExpiry);
         context.targets().circuits.forEach(circuit -> repeatScenario(1_300, 2, () -> circuits.raceOnCircuit(circuit)));
         context.targets().ties.forEach(tie -> repeatScenario(3_500, 2, () -> circuits.raceOnTie(tie)));
@@ -82,6 +85,11 @@ public final class AdversarialWorkload implements AutoCloseable {
                 repeatScenario(400, 1, () -> permits.holdAndCancelPermits(List.of(context.pickElement(devices))));
             }
         }
+    }
+
+    /** Adds operators who switch uncontended lines slowly, beside reported travel and changes at the far end. */
+    public void startLineProbes() {
+        repeatScenario(200, 8, new LineProbeScenario(context, busyCircuits)::probeLine);
     }
 
     /** Adds operators who switch through the SCADA proxies, if the cluster has any. */

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
@@ -22,10 +21,12 @@ final class OrderScenario {
 
     private final WorkloadContext context;
     private final List<Targets.Circuit> circuits;
-    private final Set<Targets.Circuit> busyCircuits = ConcurrentHashMap.newKeySet();
+    private final Set<Targets.Circuit> busyCircuits;
 
-    OrderScenario(WorkloadContext context) {
+    /** Other scenarios share {@code busyCircuits}, which must be thread-safe. */
+    OrderScenario(WorkloadContext context, Set<Targets.Circuit> busyCircuits) {
         this.context = context;
+        this.busyCircuits = busyCircuits;
         circuits = context.targets().uncontendedCircuits.stream()
                 .filter(circuit -> !circuit.listBreakers().isEmpty()
                         && circuit.listBreakers().stream()

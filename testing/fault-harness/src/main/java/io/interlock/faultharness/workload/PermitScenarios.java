@@ -88,12 +88,17 @@ record PermitScenarios(WorkloadContext context) {
                     context.grid().getPointsAt(permit.device().node2()).stream()
                             .filter(point -> point.kind() != Grid.Kind.SENSOR)
                             .toList());
-            context.field().setChatter(neighbor.id(), 20);
-            Timing.sleepMs(50);
-            context.field().setChatter(neighbor.id(), 0);
-            Timing.sleepMs(CHANGE_VISIBILITY_MS);
+            toggleReport(neighbor);
             permit.dispatchPermit();
         });
+    }
+
+    /** Changes the report of {@code device} and changes it back, and waits until the service must have seen that. */
+    void toggleReport(Grid.Point device) {
+        context.field().setChatter(device.id(), 20);
+        Timing.sleepMs(50);
+        context.field().setChatter(device.id(), 0);
+        Timing.sleepMs(CHANGE_VISIBILITY_MS);
     }
 
     /** Applies {@code change} to the device of a new permit, and then dispatches that permit. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The judgements on openings, each beside the most similar legal history. {@link ScriptedRecord} has the diagram. */
 class OpeningCheckTest {
@@ -107,23 +108,62 @@ class OpeningCheckTest {
         run.assertViolation(directory, expected);
     }
 
+    /** Station A gets a new connection at {@code handoverTime}, and the refusal follows in second 8. */
     @ParameterizedTest
     @CsvSource({
-        "DISCONNECTED, B, A, 6,",
-        "DISCONNECTED, B, A, 2, OPENING_EXCEPTION",
-        "DISCONNECTED, B, B, 6, OPENING_EXCEPTION",
-        "NEGATIVE, B, A, 6, OPENING_EXCEPTION",
-        "NEGATIVE, A, A, 6,",
-        "NEGATIVE, A, B, 6, OPENING_EXCEPTION"
+        "6.1, A, 5.9, 2100,",
+        "6.1, A, 5.7, 1700,",
+        "6.1, A, 5.7, 1500, OPENING_EXCEPTION",
+        "6.1, A, 5.9, 300, OPENING_EXCEPTION",
+        "6.1, A, 3.5, 300, OPENING_EXCEPTION",
+        "6.1, B, 5.9, 2100, OPENING_EXCEPTION",
+        "6.1, A, 6.2, 2100, OPENING_EXCEPTION",
+        "2.5, A, 2.3, 2100, OPENING_EXCEPTION",
+        "9.1, A, 8.9, 2100, OPENING_EXCEPTION"
     })
-    void acceptsARefusalWithoutAFaultOnlyAtARecordedHandover(
-            String confirmation, String lateStation, String station, double changeTime, Promise expected)
+    void acceptsARefusalWithoutAFaultOnlyAfterAStaleGatewayWasReplaced(
+            double handoverTime, String sampledStation, double sampleTime, long ageMs, Promise expected)
             throws IOException {
-        run.sampleLinksAround(8, "B");
-        run.sampleLinksAround(5, lateStation);
-        run.addObservation(new RecordedObservation.GatewayChange(station, ScriptedRecord.toNanos(changeTime)));
-        refuseScadaOpening(7.9, "takeover", confirmation);
+        run.sampleLink(sampleTime, sampledStation, ageMs);
+        refuseScadaOpeningAtHandover(handoverTime, "DISCONNECTED");
         run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DISCONNECTED", "NEGATIVE"})
+    void reportsAHandoverAfterTheStationHadRecovered(String confirmation) throws IOException {
+        run.sampleLink(5, "A", 2_100);
+        run.sampleLink(5.9, "A", 300);
+        refuseScadaOpeningAtHandover(6.1, confirmation);
+        run.assertViolation(directory, Promise.OPENING_EXCEPTION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A, 4.3,", "A, 4.5, OPENING_EXCEPTION", "B, 4.3, OPENING_EXCEPTION"})
+    void acceptsAHandoverAfterThePollsOfTheStationStopped(String station, double stopTime, Promise expected)
+            throws IOException {
+        run.removePolls(station, stopTime, 6.1);
+        refuseScadaOpeningAtHandover(6.1, "DISCONNECTED");
+        run.assertViolation(directory, expected);
+    }
+
+    /** The last sample is from second 4. */
+    @ParameterizedTest
+    @CsvSource({"4.5, 5.5,", "4.5, 6.5,", "3, 3.5, OPENING_EXCEPTION", "7, 7.5, OPENING_EXCEPTION"})
+    void acceptsAHandoverByALeaderThatWasNotSeenToFollowTheGateway(
+            double firstLeaderEndTime, double secondLeaderStartTime, Promise expected) throws IOException {
+        run.reportLeadership(1, 0, firstLeaderEndTime);
+        run.reportLeadership(2, secondLeaderStartTime, 60);
+        run.sampleLink(4, "A", 300);
+        refuseScadaOpeningAtHandover(6.1, "DISCONNECTED");
+        run.assertViolation(directory, expected);
+    }
+
+    private void refuseScadaOpeningAtHandover(double handoverTime, String confirmation) {
+        run.answerFirstPoll(handoverTime, "A");
+        run.addObservation(new RecordedObservation.GatewayChange("A", ScriptedRecord.toNanos(handoverTime + 0.2)));
+        run.sampleLinksAround(8, "B");
+        refuseScadaOpening(7.9, "takeover", confirmation);
     }
 
     private void refuseScadaOpening(double sendTime, String message) {

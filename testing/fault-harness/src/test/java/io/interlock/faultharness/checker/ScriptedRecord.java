@@ -3,6 +3,7 @@ package io.interlock.faultharness.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.faultharness.recording.JsonFiles;
@@ -55,6 +56,7 @@ final class ScriptedRecord {
     private final List<JsonNode> fieldEvents = new ArrayList<>();
     private final List<JsonNode> export = new ArrayList<>();
     private final List<JsonNode> movements = new ArrayList<>();
+    private final JsonNode model = JsonFiles.parseText(MODEL);
     private int version;
     private final ObjectNode simulatorConfiguration = JsonFiles.createObject();
 
@@ -72,14 +74,18 @@ final class ScriptedRecord {
         return (long) (seconds * 1e9);
     }
 
-    void setBehavior(String station, String behavior) {
-        simulatorConfiguration
+    void setBehavior(String station, String... behaviors) {
+        ArrayNode names = simulatorConfiguration
                 .withArrayProperty("stations")
                 .addObject()
                 .put("id", station)
                 .putObject("iec104")
-                .putArray("behaviors")
-                .add(behavior);
+                .putArray("behaviors");
+        Stream.of(behaviors).forEach(names::add);
+    }
+
+    void addLoad(String node) {
+        model.withArrayProperty("loads").addObject().put("node", node);
     }
 
     void closeAtStart(String... devices) {
@@ -151,9 +157,28 @@ final class ScriptedRecord {
     /** Adds samples just before and after {@code time} in which every station but {@code lateStation} is fresh. */
     void sampleLinksAround(double time, String lateStation) {
         for (long timeNs : List.of(toNanos(time - 0.2), toNanos(time + 0.2))) {
-            addObservation(
-                    new RecordedObservation.LinkSample(timeNs, timeNs, Set.of(lateStation), Set.of(lateStation)));
+            addObservation(new RecordedObservation.LinkSample(
+                    timeNs, timeNs, Set.of(lateStation), Set.of(lateStation), Map.of()));
         }
+    }
+
+    /** Adds a sample in which {@code station} has readings of {@code ageMs}, and the other station is not late. */
+    void sampleLink(double time, String station, long ageMs) {
+        Map<String, Long> lateAgesMs = ageMs > 1_000 ? Map.of(station, ageMs) : Map.of();
+        addObservation(new RecordedObservation.LinkSample(
+                toNanos(time),
+                toNanos(time),
+                lateAgesMs.keySet(),
+                ageMs > 2_000 ? Set.of(station) : Set.of(),
+                lateAgesMs));
+    }
+
+    /** Removes the polls of {@code station} between the two times. */
+    void removePolls(String station, double start, double end) {
+        fieldEvents.removeIf(event -> event.path("type").asText().equals("echo")
+                && event.path("station").asText().equals(station)
+                && toNanos(start) < event.path("timeNs").asLong()
+                && event.path("timeNs").asLong() < toNanos(end));
     }
 
     void reportLeadership(long term, double start, double end) {
@@ -304,7 +329,7 @@ final class ScriptedRecord {
         try (Recorder recorder = new Recorder(directory, fieldDirectory, 0)) {
             observations.forEach(recorder::addObservation);
         }
-        Files.writeString(directory.getModelFile(), MODEL);
+        Files.writeString(directory.getModelFile(), model.toString());
         Files.writeString(fieldDirectory.resolve("simulator.json"), simulatorConfiguration.toString());
         Files.write(
                 fieldDirectory.resolve("simulator.jsonl"),

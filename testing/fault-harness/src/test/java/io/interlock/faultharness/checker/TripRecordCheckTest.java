@@ -37,7 +37,7 @@ class TripRecordCheckTest {
     @ParameterizedTest
     @CsvSource({
         "p1, none,",
-        ", none, TRIP_RECORDS",
+        ", none, COMMAND_RECORDS",
         ", staleStation,",
         ", gatewayChange,",
         ", leaderChange,",

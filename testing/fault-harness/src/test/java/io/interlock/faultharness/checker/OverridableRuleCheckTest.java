@@ -1,0 +1,88 @@
+package io.interlock.faultharness.checker;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each violation of an overridable rule, beside the most similar legal history. {@link ScriptedRecord} has the diagram. */
+class OverridableRuleCheckTest {
+    private final ScriptedRecord run = new ScriptedRecord();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "A.QC, A.QC, B, PERMITTED, OVERRIDABLE_RULES",
+        "A.QC, A.QC, B, REFUSED,",
+        "A.QC, A.QC, A, PERMITTED,",
+        "A.QC A.Q2, A.QC, B, PERMITTED,",
+        "A.Q0 A.Q9 B.Q9 B.Q0, A.Q0, none, PERMITTED, OVERRIDABLE_RULES",
+        "A.Q0 A.Q9 B.Q9 B.Q0, A.Q0, B, PERMITTED,",
+        "A.Q0 A.Q9 B.Q9, A.Q0, none, PERMITTED,"
+    })
+    void findsOpeningThatInterruptsALoadOrSplitsTheNetwork(
+            String closedDevices, String device, String lateStation, String outcome, Promise expected)
+            throws IOException {
+        run.closeAtStart(closedDevices.split(" "));
+        run.sampleLinksAround(5, lateStation);
+        run.decideOpen(5, outcome, device, "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A.Q0, A.Q9, OVERRIDABLE_RULES", "B.Q0, A.Q9,"})
+    void findsDisconnectorThatChargesALine(String closedDevice, String device, Promise expected) throws IOException {
+        run.closeAtStart(closedDevice);
+        run.decideClose(5, "PERMITTED", device, "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b2, OVERRIDABLE_RULES", "b1,"})
+    void findsEarthOnAnInseparableLoad(String loadNode, Promise expected) throws IOException {
+        run.addLoad(loadNode);
+        run.decideClose(5, "PERMITTED", "A.Q8", "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @Test
+    void acceptsViolationWithAnOverride() throws IOException {
+        run.closeAtStart("A.QC");
+        run.refuseOpen(5, "A.QC", "LOAD_INTERRUPTION", "");
+        run.createResource(6, "operator1", "/v1/overrides", Map.of("decisionId", "d1"), "o1");
+        run.createResource(7, "operator2", "/v1/overrides/o1/approve", Map.of(), "o1");
+        run.sampleLinksAround(8, "none");
+        ObjectNode decision = run.createDecision("PERMITTED", "A.QC", "p1").put("action", "OPEN");
+        decision.putObject("permit").put("overrideId", "o1");
+        run.logAndAnswer(8, decision);
+        run.assertViolation(directory, null);
+    }
+
+    /** A.Q2 is the parallel path. */
+    @ParameterizedTest
+    @CsvSource({
+        "LOAD_INTERRUPTION, none, OPENING_EXCEPTION",
+        "NETWORK_SPLIT, none, OPENING_EXCEPTION",
+        "LOAD_INTERRUPTION, issued,",
+        "LOAD_INTERRUPTION, cancelled, OPENING_EXCEPTION"
+    })
+    void findsOpeningRefusedBesideAParallelPath(String code, String parallelPermit, Promise expected)
+            throws IOException {
+        run.closeAtStart("A.QC", "A.Q2");
+        if (!parallelPermit.equals("none")) {
+            run.decideOpen(3, "PERMITTED", "A.Q2", "p1");
+        }
+        if (parallelPermit.equals("cancelled")) {
+            run.addExchange(4, "DELETE /v1/permits/p1", "{}", 200, "{}");
+        }
+        run.sampleLinksAround(5, "none");
+        run.refuseOpen(5, "A.QC", code, "");
+        run.assertViolation(directory, expected);
+    }
+}
