@@ -5,9 +5,12 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.topology.ComponentLabels;
 import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 
 /** Tells from positions and voltage sensors whether a node is live, dead or neither for certain. */
@@ -15,7 +18,7 @@ final class Energizations {
     private final ComponentLabels certain;
     private final ComponentLabels possible;
     private final BitSet certainWithSource = new BitSet();
-    private final BitSet certainWithLiveSensor = new BitSet();
+    private final Int2IntMap liveSensorByCertainLabel = new Int2IntOpenHashMap();
     private final BitSet certainWithDeadSensor = new BitSet();
 
     private final BitSet possibleWithSource = new BitSet();
@@ -37,8 +40,12 @@ final class Energizations {
                 possibleWithPossiblyLiveSensor.set(possible.getLabel(model.getNode1(sensor)));
             }
             if (!reading.isUnknown() && !topology.isOutOfService(sensor)) {
-                (reading == Reading.LIVE ? certainWithLiveSensor : certainWithDeadSensor)
-                        .set(certain.getLabel(model.getNode1(sensor)));
+                int label = certain.getLabel(model.getNode1(sensor));
+                if (reading == Reading.LIVE) {
+                    liveSensorByCertainLabel.putIfAbsent(label, sensor);
+                } else {
+                    certainWithDeadSensor.set(label);
+                }
             }
         }
     }
@@ -57,14 +64,26 @@ final class Energizations {
     }
 
     boolean reachesLiveSensor(int node) {
-        return certainWithLiveSensor.get(certain.getLabel(node));
+        return findLiveSensor(node) != IdIndex.ABSENT;
+    }
+
+    /** Returns a live sensor that {@code node} certainly reaches, or {@link IdIndex#ABSENT}. */
+    int findLiveSensor(int node) {
+        return liveSensorByCertainLabel.getOrDefault(certain.getLabel(node), IdIndex.ABSENT);
+    }
+
+    /** Returns whether {@code node} certainly reaches a dead sensor, and no live one. */
+    boolean reachesOnlyDeadSensors(int node) {
+        return certainWithDeadSensor.get(certain.getLabel(node)) && !reachesLiveSensor(node);
+    }
+
+    boolean mayReachNode(int node, int other) {
+        return possible.getLabel(node) == possible.getLabel(other);
     }
 
     /** Returns whether all sensors that {@code node} may reach read dead, or it certainly reaches a dead one and no live one. */
     boolean readsDead(int node) {
-        int label = certain.getLabel(node);
-        return !possibleWithPossiblyLiveSensor.get(possible.getLabel(node))
-                || (certainWithDeadSensor.get(label) && !certainWithLiveSensor.get(label));
+        return !possibleWithPossiblyLiveSensor.get(possible.getLabel(node)) || reachesOnlyDeadSensors(node);
     }
 
     /** Returns whether no unknown reading can hide a source or a back-feed. One dead sensor proves nothing, as it may have failed. */

@@ -15,6 +15,7 @@ import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LiveEvidence;
+import io.interlock.core.state.log.LiveEvidence.BackFeed;
 import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.supervision.SettledSwitches;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
@@ -144,35 +146,57 @@ public final class GridScanner {
                 return LiveEvidence.NONE;
             }
 
-            List<String> subjects = new ArrayList<>();
+            List<BackFeed> subjects = new ArrayList<>();
             ObjIntConsumer<String> subjectCollector = collectBackFeeds(previous.backFedSubjects(), subjects);
-            listTags(station, TagKind.HOLD)
-                    .forEach(hold -> subjectCollector.accept(hold.id(), state.findTagTarget(hold)));
+            List<String> deadSourceHolds = new ArrayList<>();
+            for (Tag hold : listTags(station, TagKind.HOLD)) {
+                int node = state.findTagTarget(hold);
+                subjectCollector.accept(hold.id(), node);
+                if (previous.deadSourceHolds().contains(hold.id())
+                        ? !grid.reachesLiveSensor(node)
+                        : grid.reachesSource(node) && grid.reachesOnlyDeadSensors(node)) {
+                    deadSourceHolds.add(hold.id());
+                }
+            }
             listEarths(station).stream()
-                    .filter(earth ->
-                            earth.isApplied() || previous.backFedSubjects().contains(earth.id()))
+                    .filter(earth -> earth.isApplied() || previous.isBackFedSubject(earth.id()))
                     .forEach(earth -> subjectCollector.accept(earth.id(), earth.node()));
-            List<String> loads = new ArrayList<>();
+            List<BackFeed> loads = new ArrayList<>();
             visitCustomers(station, collectBackFeeds(previous.backFedLoads(), loads));
-            return new LiveEvidence(subjects, loads);
+            return new LiveEvidence(subjects, loads, deadSourceHolds);
         }
 
-        /** Returns a visitor that adds an id to {@code ids} from its node's back-feed until a source or a dead sensor ends that. */
-        private ObjIntConsumer<String> collectBackFeeds(List<String> previousIds, List<String> ids) {
+        /** Returns a visitor that adds a node's back-feed to {@code backFeeds} until a source, a dead sensor or an open switch ends it. */
+        private ObjIntConsumer<String> collectBackFeeds(List<BackFeed> previousBackFeeds, List<BackFeed> backFeeds) {
             return (id, node) -> {
-                if (previousIds.contains(id)
-                        ? !grid.reachesSource(node) && !grid.readsDead(node)
-                        : !grid.mayReachSource(node) && grid.reachesLiveSensor(node)) {
-                    ids.add(id);
+                Optional<BackFeed> previous = previousBackFeeds.stream()
+                        .filter(backFeed -> backFeed.id().equals(id))
+                        .findFirst();
+                if (previous.isPresent()
+                        ? grid.reachesSource(node) || grid.readsDead(node)
+                        : grid.mayReachSource(node)) {
+                    return;
+                }
+                int sensor = grid.findLiveSensor(node);
+                if (sensor != IdIndex.ABSENT) {
+                    backFeeds.add(new BackFeed(id, model.getPoints().getId(sensor)));
+                } else {
+                    previous.filter(backFeed -> mayStillFeed(backFeed.sensor(), node))
+                            .ifPresent(backFeeds::add);
                 }
             };
         }
 
+        private boolean mayStillFeed(String sensorId, int node) {
+            int sensor = model.getPoints().findIndex(sensorId);
+            return sensor != IdIndex.ABSENT
+                    && topology.getReading(sensor) != Reading.DEAD
+                    && grid.mayReachNode(node, model.getNode1(sensor));
+        }
+
         /** Returns whether {@code node} is live for another cause than the back-feed of {@code id} that is already known. */
         private boolean hasNewSupply(String id, int node, LiveEvidence previous) {
-            return grid.reachesSource(node)
-                    || (grid.reachesLiveSensor(node)
-                            && !previous.backFedSubjects().contains(id));
+            return grid.reachesSource(node) || (grid.reachesLiveSensor(node) && !previous.isBackFedSubject(id));
         }
 
         /** Lists the earthing switches that may be closed, and then the portable earths. */
@@ -211,9 +235,7 @@ public final class GridScanner {
             List<String> unsupplied = new ArrayList<>();
             visitCustomers(previous, (id, node) -> {
                 // A live sensor without a source is a back-feed or a failed sensor, not a supply.
-                boolean isDead = !grid.mayReachSource(node)
-                        || grid.isDead(node)
-                        || evidence.backFedLoads().contains(id);
+                boolean isDead = !grid.mayReachSource(node) || grid.isDead(node) || evidence.isBackFedLoad(id);
                 (!isDead && (grid.isLive(node) || previouslySupplied.contains(id)) ? supplied : unsupplied).add(id);
             });
             List<String> lost =
@@ -231,7 +253,8 @@ public final class GridScanner {
             for (Tag hold : listTags(previous, TagKind.HOLD)) {
                 int node = state.findTagTarget(hold);
                 boolean wasDead = previouslyDead.contains(hold.id());
-                if (wasDead && hasNewSupply(hold.id(), node, previousEvidence)) {
+                if ((wasDead && hasNewSupply(hold.id(), node, previousEvidence))
+                        || (previousEvidence.deadSourceHolds().contains(hold.id()) && grid.reachesLiveSensor(node))) {
                     energized.add(hold);
                 } else if (wasDead || grid.isDead(node)) {
                     dead.add(hold.id());

@@ -33,7 +33,7 @@ class AlarmEvidenceTest {
             .addEarthingSwitch("Q8", "work", Position.OPEN)
             .addSensor("V", "work")
             .addSensor("V2", "work");
-    private final TestInterlock interlock = new TestInterlock(network.buildDefinition());
+    private TestInterlock interlock = new TestInterlock(network.buildDefinition());
     private final GridScanner scanner = new GridScanner();
 
     @BeforeEach
@@ -85,6 +85,51 @@ class AlarmEvidenceTest {
         changeAndScan("Q0", PointValue.CLOSED);
 
         assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheAlarmWhenASectionWithAnUnknownSensorReturnsToABackFeed(boolean isEarth) {
+        interlock = new TestInterlock(network.addBreaker("Q1", "work", "island", Position.CLOSED)
+                .addSensor("V3", "island")
+                .buildDefinition());
+        interlock.changePoint("V", PointValue.BAD_QUALITY);
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        interlock.changePoint("V3", PointValue.LIVE);
+        if (isEarth) {
+            changeAndScan("Q8", PointValue.CLOSED);
+            clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+        } else {
+            addHold();
+            scanGrid();
+        }
+        changeAndScan("Q1", PointValue.OPEN);
+        AlarmCode code = isEarth ? AlarmCode.EARTHED_SECTION_LIVE : AlarmCode.HELD_SECTION_LIVE;
+        assertThat(listActiveCodes()).doesNotContain(code);
+
+        changeAndScan("Q1", PointValue.CLOSED);
+
+        assertThat(listActiveCodes()).contains(code);
+    }
+
+    @Test
+    void raisesTheAlarmWhenAHeldTieLineTurnsLive() {
+        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
+        interlock.changePoint("V", PointValue.DEAD);
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        addHold();
+        scanGrid();
+        changeAndScan("V", PointValue.BAD_QUALITY);
+        interlock.reloadFollower();
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+        clearAlarm(AlarmCode.HELD_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.BAD_QUALITY);
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
     }
 
     @Test

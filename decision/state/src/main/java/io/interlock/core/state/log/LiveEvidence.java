@@ -7,7 +7,19 @@ import java.util.List;
  *
  * @param backFedSubjects the holds and earths whose section reached a live sensor, but no source
  * @param backFedLoads the customers that reached a live sensor, but no source
+ * @param deadSourceHolds the holds whose section read dead although it reached a source, as a switched-off tie line does
  */
-public record LiveEvidence(List<String> backFedSubjects, List<String> backFedLoads) {
-    public static final LiveEvidence NONE = new LiveEvidence(List.of(), List.of());
+public record LiveEvidence(List<BackFeed> backFedSubjects, List<BackFeed> backFedLoads, List<String> deadSourceHolds) {
+    public static final LiveEvidence NONE = new LiveEvidence(List.of(), List.of(), List.of());
+
+    /** {@code sensor} is the last one that showed the back-feed of the hold, earth or load {@code id}. */
+    public record BackFeed(String id, String sensor) {}
+
+    public boolean isBackFedSubject(String id) {
+        return backFedSubjects.stream().anyMatch(backFeed -> backFeed.id().equals(id));
+    }
+
+    public boolean isBackFedLoad(String id) {
+        return backFedLoads.stream().anyMatch(backFeed -> backFeed.id().equals(id));
+    }
 }
