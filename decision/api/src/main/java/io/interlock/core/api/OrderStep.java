@@ -36,9 +36,18 @@ public record OrderStep(
      * A trip, a withdrawn release, or a movement out of a completed step's position.
      *
      * @param resolvedBy the user who removed the cause or resumed the order; while it is null, the order is stopped
+     * @param needsResume whether only a request to resume resolves it, because the step's own device is not the cause
      */
     public record Interruption(
-            long wallTimeMs, String message, @Nullable String resolvedBy) {}
+            long wallTimeMs,
+            String message,
+            @Nullable String resolvedBy,
+            @SinceLevel(value = 4, omittable = true) boolean needsResume) {
+        /** Creates one that a command or a release can resolve. */
+        public Interruption(long wallTimeMs, String message, @Nullable String resolvedBy) {
+            this(wallTimeMs, message, resolvedBy, false);
+        }
+    }
 
     /** Creates a pending step. */
     public OrderStep(String device, Action action, boolean synchronize, @Nullable String note) {
@@ -71,7 +80,8 @@ public record OrderStep(
     /** Returns this step unchanged unless it has an unresolved interruption. */
     public OrderStep markResolved(String user) {
         return interruption != null && interruption.resolvedBy() == null
-                ? withInterruption(new Interruption(interruption.wallTimeMs(), interruption.message(), user))
+                ? withInterruption(new Interruption(
+                        interruption.wallTimeMs(), interruption.message(), user, interruption.needsResume()))
                 : this;
     }
 }

@@ -155,6 +155,19 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
+    void staysStoppedAfterAnUpstreamTripWhileOtherCommandsMoveTheSwitch() {
+        String id = startClosing("F0", "X0");
+        runStep("alice", createStep(id, "F0", Action.CLOSE));
+        interlock.changePoint("T0", PointValue.OPEN);
+        interlock.reloadFollower();
+
+        interlock.executeInField(interlock.requestAndDispatch("F0", Action.OPEN));
+        interlock.executeInField(interlock.requestAndDispatch("F0", Action.CLOSE));
+
+        assertThat(getOrder(id).stopReason()).contains("T0 at A tripped");
+    }
+
+    @Test
     void continuesAfterTheTripOfAnotherCircuit() {
         String id = startClosing("F0", "X0");
         runStep("alice", createStep(id, "F0", Action.CLOSE));

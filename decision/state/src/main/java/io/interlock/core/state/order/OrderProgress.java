@@ -89,7 +89,10 @@ final class OrderProgress {
             // A new cause replaces an unresolved one, so that a request to resume must have seen it.
             if (!step.hasUnresolvedInterruption()
                     || !Objects.requireNonNull(step.interruption()).message().equals(message)) {
-                setStep(index, step.withInterruption(new OrderStep.Interruption(trip.wallTimeMs(), message, null)));
+                setStep(
+                        index,
+                        step.withInterruption(
+                                new OrderStep.Interruption(trip.wallTimeMs(), message, null, /* needsResume= */ true)));
             }
         }
     }
@@ -130,7 +133,9 @@ final class OrderProgress {
 
     void resolveAllSteps(String user) {
         for (int index = 0; index < steps.size(); index++) {
-            resolveStep(index, user);
+            if (steps.get(index).hasUnresolvedInterruption()) {
+                setStep(index, steps.get(index).markResolved(user));
+            }
         }
     }
 
@@ -176,7 +181,8 @@ final class OrderProgress {
 
     /** Does nothing without a {@code user}: an auto-reclose does not continue an order. */
     private void resolveStep(int index, @Nullable String user) {
-        if (user != null && steps.get(index).hasUnresolvedInterruption()) {
+        OrderStep.Interruption interruption = steps.get(index).interruption();
+        if (user != null && interruption != null && interruption.resolvedBy() == null && !interruption.needsResume()) {
             setStep(index, steps.get(index).markResolved(user));
         }
     }
