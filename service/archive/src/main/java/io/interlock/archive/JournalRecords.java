@@ -299,9 +299,12 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         Enum<?> event = switch (request) {
             case Request.AddTag ignored -> JournalEvent.ADDED;
             case Request.JoinTag ignored -> JournalEvent.JOINED;
-            case Request.ApproveChange ignored when isModelActivation() -> JournalEvent.EXTENDED;
-            case null -> JournalEvent.EXTENDED;
-            default -> tag.owners().isEmpty() ? JournalEvent.REMOVED : JournalEvent.OWNER_REMOVED;
+            case null, default -> {
+                if (tag.owners().isEmpty()) {
+                    yield JournalEvent.REMOVED;
+                }
+                yield request != null || isOwnerRemoval() ? JournalEvent.OWNER_REMOVED : JournalEvent.EXTENDED;
+            }
         };
         String target = Stream.of(tag.device(), tag.line(), tag.transformer(), tag.node())
                 .filter(Objects::nonNull)
@@ -322,10 +325,10 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         "Note: " + tag.note()));
     }
 
-    private boolean isModelActivation() {
+    private boolean isOwnerRemoval() {
         return entry.receipt() != null
                 && entry.receipt().reply() instanceof AdminChange change
-                && change.action() instanceof AdminAction.ActivateModel;
+                && change.action() instanceof AdminAction.RemoveTagOwner;
     }
 
     private String describeTagTarget(Tag tag, String id) {

@@ -67,6 +67,21 @@ class JournalTest {
     private final TestInterlock interlock = new TestInterlock(DEFINITION);
 
     @Test
+    void recordsTheRemovalOfATagOwnerByAdministrators() {
+        Tag tag = (Tag) interlock.submitRequest(
+                "bob", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, "A.Q0", null, null, NOTE));
+        interlock.submitRequest("alice", new Request.JoinTag(null, tag.id()));
+
+        List.of("bob", "alice")
+                .forEach(owner -> interlock.applyChange(new AdminAction.RemoveTagOwner(tag.id(), owner)));
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL))
+                .filteredOn(record -> record.kind() == Kind.TAG)
+                .extracting(JournalRecord::event)
+                .containsExactly("ADDED", "JOINED", "OWNER_REMOVED", "REMOVED");
+    }
+
+    @Test
     void recordsAnIncidentInOrderWithItsUsersAndJustifications() {
         runIncident();
 
