@@ -47,9 +47,16 @@ export async function reloadUser() {
   Object.assign(user, await getResource("/v1/me"));
 }
 
-/** Ends the session without a page load, because the replica that served the page may be down. */
+/**
+ * Ends the session without a page load, because the replica that served the page may be down. A sign-out by the service
+ * has a `message`, and lets the same user still retry an unresolved request.
+ */
 export function signOut(message) {
+  const unresolvedRequest = sessionStorage.getItem(UNRESOLVED_REQUEST_KEY);
   sessionStorage.clear();
+  if (message && unresolvedRequest !== null) {
+    sessionStorage.setItem(UNRESOLVED_REQUEST_KEY, unresolvedRequest);
+  }
   for (const listener of signOutListeners) {
     listener(message);
   }
@@ -162,7 +169,7 @@ function acquireRequestId(content) {
  * which `isObsolete`, the request is sent again as a new one.
  */
 export async function submitRequest(method, path, body = {}, isObsolete = () => false) {
-  const { requestId, isRetry } = acquireRequestId(JSON.stringify([method, path, body]));
+  const { requestId, isRetry } = acquireRequestId(JSON.stringify([user?.name, method, path, body]));
   const reply = await sendLoggedRequest(method, path, body, requestId);
   return isRetry && reply.replayed && (await isObsolete(reply)) ? submitRequest(method, path, body) : reply;
 }
@@ -177,8 +184,11 @@ async function sendLoggedRequest(method, path, body, requestId) {
   try {
     return await callApi(method, path, JSON.stringify({ requestId, ...body }));
   } catch (error) {
-    isResolved = !isOutcomeUnknown(error);
-    error.message += isResolved ? "" : ". The outcome is unknown. Repeat the request: it takes effect only once.";
+    // Status 401 says nothing about an earlier attempt.
+    isResolved = !isOutcomeUnknown(error) && error.status !== 401;
+    if (isOutcomeUnknown(error)) {
+      error.message += ". The outcome is unknown. Repeat the request: it takes effect only once.";
+    }
     throw error;
   } finally {
     if (isResolved && sessionStorage.getItem(UNRESOLVED_REQUEST_KEY)?.includes(requestId)) {

@@ -209,6 +209,35 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
     }
 
     @Test
+    void repeatsAnUnansweredRequestWithItsIdAfterAnExpiredSignIn() {
+        String script = """
+                return import('/console/api.js').then(async api => {
+                    const originalFetch = window.fetch;
+                    let requestId;
+                    window.fetch = async (url, options) => {
+                        if (!url.endsWith('/v1/tags') || options.method !== 'POST') {
+                            return originalFetch(url, options);
+                        }
+                        requestId = JSON.parse(options.body).requestId;
+                        return new Response('{"detail": "test"}', {status: %d});
+                    };
+                    await api.submitRequest('POST', '/v1/tags', {note: 'crew'}).catch(() => {});
+                    window.fetch = originalFetch;
+                    return requestId;
+                });
+                """;
+        Object firstId = browser.executeScript(script.formatted(429));
+        assertThat(browser.executeScript(script.formatted(401))).isNotNull().isEqualTo(firstId);
+        browser.typeText("[name=token]", cluster.getClusterFile().getToken("operator1") + Keys.ENTER);
+        waitUntil(
+                () -> browser.executeScript("return sessionStorage.getItem('interlock-token') !== null"),
+                Boolean.TRUE::equals);
+
+        assertThat(browser.executeScript(script.formatted(409))).isEqualTo(firstId);
+        assertThat(browser.executeScript(script.formatted(409))).isNotEqualTo(firstId);
+    }
+
+    @Test
     void warnsOfASupplyPlanThatWasStoredMeanwhile() {
         String feeder = "S16.33.F1.Q0";
         Session other = cluster.openSession("operator2");
