@@ -1,14 +1,13 @@
-# journal-rate-limit: The journal omits movements and observations beyond its rate limits (open)
+# journal-rate-limit: The journal omitted movements beyond its rate limits
 
-**Found by** the model-run listing of the promises, as [contradiction 5](bug-lead-contradicting-statements.md).
-
-**How it shows.** Of 40 uncommanded movements of one switch in quick succession, fewer than 40 are archived. The others appear only in an
-`omittedCount`, without their times.
-
-**Cause.** `MovementLimits` and the shadow observer limit what enters the archive, which is kept forever.
-
-**No fix was tried.** Without a limit, a chattering contact fills every replica's disk, which stops the cluster. A queue only defers
-that, or is unbounded itself. A compact record of the omitted times would raise the limit, but needs a new format and cannot remove it.
-
-**Test.** `MovementTest.archivesEveryMovementBeyondTheRateLimit` is the expected failure. It first checks that the counts add up to 40.
-Omitted observations have no such test.
+- **Found by:** The model-run test of the manual's promises ([contradiction 5](bug-lead-contradicting-statements.md)).
+- **Symptom:** Of 40 uncommanded movements of one switch in quick succession, some appeared only in an `omittedCount`, without their times.
+- **Cause:** `MovementLimits` keeps a chattering contact from filling the archive, which never expires.
+- **Fix:** The next archived movement carries the times, and its journal record lists them. 100 times force a record. Relayed commands and
+  movements found after a restore always get one. A record for every movement was rejected: it would also flood the event stream and the
+  indexes. The journal has every observation that was made; the 20,000 that can wait for their check remain a stated limit of shadow mode.
+- **Cost:** A field of level 4. A chattering contact now costs one timestamp for each movement and one record for 101, without an upper
+  rate. A journal filter by time finds such movements at the time of their record.
+- **Test:** `MovementTest.archivesTheTimeOfEveryMovementBeyondTheRateLimit` and
+  `JournalTest.listsTheMovementsBeyondTheRateLimitWithTheirTimes` failed without the fix, and pass with it.
+- **Rerun:** It has no script.

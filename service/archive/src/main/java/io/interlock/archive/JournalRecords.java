@@ -41,6 +41,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -259,6 +260,8 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 movement.foundAfterRestore() ? "for an unknown reason before a restore" : "without a command";
         };
         boolean isOpening = movement.action() == Action.OPEN;
+        long untimedCount =
+                movement.omittedCount() - movement.omittedWallTimesMs().size();
         long delayMs = entry.wallTimeMs() - movement.wallTimeMs();
         long wallTimeMs = delayMs >= 0 && delayMs <= MAX_MOVEMENT_DELAY_MS ? movement.wallTimeMs() : entry.wallTimeMs();
         return new JournalRecord(
@@ -276,10 +279,22 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         movement.networkVersion() == entry.networkVersion() || movement.wallTimeMs() == wallTimeMs
                                 ? ""
                                 : "That was at " + Instant.ofEpochMilli(movement.wallTimeMs()) + ".",
-                        movement.omittedCount() == 0
+                        describeOmittedMovements(movement),
+                        untimedCount == 0
                                 ? ""
-                                : movement.omittedCount()
+                                : untimedCount
                                         + " earlier movements exceeded the rate limit, and only a replay shows them."));
+    }
+
+    private static String describeOmittedMovements(Movement movement) {
+        List<Long> timesMs = movement.omittedWallTimesMs();
+        StringJoiner text = new StringJoiner(", ", "Before that, without a command, it ", ".").setEmptyValue("");
+        for (int index = 0; index < timesMs.size(); index++) {
+            boolean hasSameAction = (timesMs.size() - index) % 2 == 0;
+            text.add((hasSameAction == (movement.action() == Action.OPEN) ? "opened at " : "closed at ")
+                    + Instant.ofEpochMilli(timesMs.get(index)));
+        }
+        return text.toString();
     }
 
     private JournalRecord describeObservation(Observation observation) {

@@ -164,6 +164,28 @@ class JournalTest {
     }
 
     @Test
+    void listsTheMovementsBeyondTheRateLimitWithTheirTimes() {
+        List<Instant> times = new ArrayList<>();
+        for (int index = 0; index < 33; index++) {
+            interlock.advanceTime(5);
+            interlock.changePoint("B.Q0", index % 2 == 0 ? PointValue.OPEN : PointValue.CLOSED);
+            times.add(Instant.ofEpochMilli(
+                    interlock.getState().getPointStatus("B.Q0").lastMovement().wallTimeMs()));
+        }
+        interlock.advanceTime(10_000);
+        interlock.changePoint("B.Q0", PointValue.CLOSED);
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL))
+                .filteredOn(record -> record.kind() == Kind.MOVEMENT)
+                .last()
+                .extracting(JournalRecord::text)
+                .asString()
+                .endsWith(
+                        "closed without a command. Before that, without a command, it opened at %s, closed at %s, opened at %s."
+                                .formatted(times.get(30), times.get(31), times.get(32)));
+    }
+
+    @Test
     void exportsTheHashThatAnEarlierAuditReported() throws IOException {
         runIncident();
         interlock.submitRequest("alice", new Request.NoOperation(null));

@@ -2,6 +2,7 @@ package io.interlock.core.api;
 
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param user the holder of {@code permitId}; both are null unless the cause is PERMIT
  * @param omittedCount the movements of this switch since its previous archived one, which exceeded the rate limit
  * @param foundAfterRestore true if the first snapshot after a restore showed it, so that a lost command may explain it
+ * @param omittedWallTimesMs the times of those omitted movements, oldest first. They were UNCOMMANDED, and alternate up to this
+ *     one. Those from below format level 4 are missing.
  */
 @SinceLevel(2)
 public record Movement(
@@ -23,9 +26,10 @@ public record Movement(
         long wallTimeMs,
         long logTimeMs,
         long omittedCount,
-        @SinceLevel(value = 4, omittable = true) boolean foundAfterRestore)
+        @SinceLevel(value = 4, omittable = true) boolean foundAfterRestore,
+        @SinceLevel(value = 4, omittable = true) List<Long> omittedWallTimesMs)
         implements Resource {
-    /** Creates a movement that no restore has hidden. */
+    /** Creates a movement that no restore has hidden, without {@code omittedWallTimesMs}. */
     public Movement(
             String device,
             String station,
@@ -48,7 +52,8 @@ public record Movement(
                 wallTimeMs,
                 logTimeMs,
                 omittedCount,
-                false);
+                false,
+                List.of());
     }
 
     /** What explains a movement. */

@@ -21,10 +21,11 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.testing.KnownBugs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,22 +104,26 @@ class MovementTest {
     }
 
     @Test
-    void archivesEveryMovementBeyondTheRateLimit() {
-        for (int cycle = 0; cycle < 20; cycle++) {
-            interlock.changePoint("Q9", PointValue.OPEN, PointValue.CLOSED);
+    void archivesTheTimeOfEveryMovementBeyondTheRateLimit() {
+        List<Long> expectedTimesMs = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            interlock.advanceTime(3);
+            interlock.changePoint("Q9", index % 2 == 0 ? PointValue.OPEN : PointValue.CLOSED);
+            expectedTimesMs.add(getStatus("Q9").lastMovement().wallTimeMs());
         }
-        // The rate limit admits one movement in 10 s, so a deferred archival would also have finished.
-        for (int step = 0; step < 40; step++) {
-            interlock.advanceTime(10_000);
-            scanGrid();
-        }
+        interlock.reloadFollower();
+        interlock.advanceTime(10_000);
+        scanGrid();
+
         List<Movement> archived = listArchivedMovements();
         assertThat(archived.stream()
-                        .mapToLong(movement -> 1 + movement.omittedCount())
-                        .sum())
-                .isEqualTo(40);
-
-        KnownBugs.expectFailure("journal-rate-limit", () -> assertThat(archived).hasSize(40));
+                        .flatMap(movement -> Stream.concat(
+                                movement.omittedWallTimesMs().stream(), Stream.of(movement.wallTimeMs()))))
+                .doesNotHaveDuplicates()
+                .containsExactlyElementsOf(expectedTimesMs);
+        assertThat(archived.subList(30, archived.size()))
+                .extracting(Movement::omittedCount)
+                .containsExactly(100L, 100L, 67L);
     }
 
     @Test

@@ -179,6 +179,7 @@ final class MovementTracker {
         boolean mayBeOutdated = !isConfirmed && mayBeQueuedEvent(history);
         Movement.Cause cause = addresses.trackArrival(
                 device, action, permit != null, mayBeOutdated, getEarliestDepartureMs(change, history));
+        boolean keepsOmittedTimes = transaction.getFormatLevel() >= MovementLimits.OMITTED_TIMES_LEVEL;
         Movement movement = new Movement(
                 history.point(),
                 model.getSwitch(device).station(),
@@ -190,7 +191,8 @@ final class MovementTracker {
                 transaction.getWallTimeMs(),
                 logTimeMs,
                 history.omittedCount(),
-                isFoundAfterRestore);
+                isFoundAfterRestore,
+                keepsOmittedTimes ? history.listUnarchivedWallTimesMs() : List.of());
         transaction.addMovement(movement);
         trackAutoReclose(device, movement);
         boolean isTrip = !isFoundAfterRestore && isPossibleTrip(model.getSwitchKind(device), action, cause);
@@ -206,7 +208,9 @@ final class MovementTracker {
                         "tripped again after reclosing, so the fault may be permanent");
             }
         }
-        if (isWithinLimits || permit != null) {
+        boolean isArchived =
+                isWithinLimits || permit != null || (keepsOmittedTimes && MovementLimits.isExempt(movement));
+        if (isArchived) {
             transaction.emitEvent(movement);
         }
         supervision.points.setHistory(
@@ -218,7 +222,7 @@ final class MovementTracker {
                         movement,
                         isTrip ? logTimeMs + REPEATED_TRIP_INTERVAL_MS : history.repeatedTripUntilMs(),
                         isWithinLimits ? limits.takeToken(history) : history.rateLimitMs(),
-                        (isWithinLimits || permit != null) ? 0 : history.omittedCount() + 1,
+                        isArchived ? 0 : history.omittedCount() + 1,
                         null,
                         null));
         supervision.pilot.countMovement(movement.station());

@@ -6,6 +6,8 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.Reading;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.SwitchKind;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,15 @@ public record PointHistory(
     @Nullable
     Movement findUnarchivedMovement() {
         return omittedCount > 0 ? lastMovement : null;
+    }
+
+    /** Returns the wall times of the movements since the last archived one. */
+    List<Long> listUnarchivedWallTimesMs() {
+        Movement last = findUnarchivedMovement();
+        return last == null
+                ? List.of()
+                : Stream.concat(last.omittedWallTimesMs().stream(), Stream.of(last.wallTimeMs()))
+                        .toList();
     }
 
     PointHistory markArchived(long newRateLimitMs) {
