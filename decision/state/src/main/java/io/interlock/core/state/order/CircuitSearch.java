@@ -7,19 +7,25 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Relates switches to the circuits (lines, transformers and feeders) that they protect or energize. Orders and plans
- * share it. The application of entries uses {@link #collectUnsuppliedNodes}, so its result is part of the format level.
+ * share it. The application of entries uses {@link #findDisconnectedSwitches}, so its result is part of the format level.
  */
 public final class CircuitSearch {
     /** An end with more breakers may be a busbar, which the trip of one of its feeders does not put in doubt. */
@@ -58,7 +64,8 @@ public final class CircuitSearch {
         for (int terminal : getTerminals(device).toArray()) {
             IntSet zone = findUnprovenSourceZone(terminal, isOther);
             IntStream ends = IntStream.concat(
-                    collectUnsuppliedNodes(IntStream.of(terminal), isOther, false, new IntOpenHashSet())
+                    new UnsuppliedRegions(isOther)
+                            .collectNodes(IntStream.of(terminal), false, passable -> {})
                             .intStream()
                             .filter(this::isCircuitTerminal),
                     zone.intStream().filter(this::hasBranch));
@@ -79,51 +86,79 @@ public final class CircuitSearch {
     }
 
     /**
-     * Returns the switches behind {@code breaker} that may conduct, and have no certain supply while all {@code breakers}
-     * are open. Calls that share {@code visitedNodes} search each region once.
+     * Returns, for each of {@code breakers} in turn, the switches behind it that may conduct, and have no certain supply while
+     * all {@code breakers} are open. A region belongs to the first breaker that reaches it.
      */
-    IntStream findDisconnectedSwitches(int breaker, IntSet breakers, IntSet visitedNodes) {
-        IntPredicate isOther = device -> !breakers.contains(device);
-        IntSet nodes = collectUnsuppliedNodes(getTerminals(breaker), isOther, true, visitedNodes);
-        return nodes.intStream()
-                .flatMap(this::getSwitches)
-                .filter(isOther.and(this::mayConduct))
-                .distinct();
+    List<BitSet> findDisconnectedSwitches(IntList breakers) {
+        IntSet openBreakers = new IntOpenHashSet(breakers);
+        UnsuppliedRegions regions = new UnsuppliedRegions(device -> !openBreakers.contains(device));
+        List<BitSet> switchesByBreaker = new ArrayList<>();
+        for (int index = 0; index < breakers.size(); index++) {
+            BitSet switches = new BitSet();
+            regions.collectNodes(getTerminals(breakers.getInt(index)), true, switches::set);
+            switchesByBreaker.add(switches);
+        }
+        return switchesByBreaker;
     }
 
-    /**
-     * Returns the nodes without a certain supply that {@code start} may reach through the switches that {@code
-     * isIncluded}, except {@code visitedNodes}, to which it adds them. The report of a sensor can lag behind that of a
-     * trip. So a live one proves a supply only if a source could explain it, and never in a component of {@code start} that {@code
-     * hasJustTripped}.
-     */
-    private IntSet collectUnsuppliedNodes(
-            IntStream start, IntPredicate isIncluded, boolean hasJustTripped, IntSet visitedNodes) {
-        IntPredicate isPassable = isIncluded.and(this::mayConduct);
-        IntSet unsupplied = new IntLinkedOpenHashSet();
-        IntList queue = IntArrayList.toList(start);
-        int trippedCount = hasJustTripped ? queue.size() : 0;
-        for (int index = 0; index < queue.size(); index++) {
-            int first = queue.getInt(index);
-            IntSet component = new IntLinkedOpenHashSet();
-            if (visitedNodes.contains(first)
-                    || searchNodes(first, isIncluded.and(this::isClosed), isSupplied, component)
-                    || (index >= trippedCount
-                            && component.intStream().anyMatch(this::hasLiveSensor)
-                            && searchNodes(first, isPassable, isSupplied, new IntOpenHashSet()))) {
-                continue;
-            }
-            unsupplied.addAll(component);
-            visitedNodes.addAll(component);
-            for (int node : component) {
-                getSwitches(node)
-                        .filter(isPassable)
-                        .map(device -> getOtherTerminal(device, node))
-                        .filter(other -> !visitedNodes.contains(other))
-                        .forEach(queue::add);
-            }
+    /** The nodes without a certain supply if only some switches are included. Its calls together search each node at most twice. */
+    private final class UnsuppliedRegions {
+        private final IntPredicate isPassable;
+        private final SupplySearch certainSearch;
+        private final SupplySearch possibleSearch;
+
+        /** The components that only a live sensor shows to be supplied. */
+        private final Int2ObjectMap<IntList> liveComponentByNode = new Int2ObjectOpenHashMap<>();
+
+        UnsuppliedRegions(IntPredicate isIncluded) {
+            isPassable = device -> mayConduct(device) && isIncluded.test(device);
+            certainSearch =
+                    new SupplySearch(adjacency, device -> isClosed(device) && isIncluded.test(device), isSupplied);
+            possibleSearch = new SupplySearch(adjacency, isPassable, isSupplied);
         }
-        return unsupplied;
+
+        /**
+         * Returns those that {@code start} may reach, except the ones that an earlier call returned, and passes each of their
+         * included switches that may conduct to {@code switchConsumer}. The report of a sensor can lag behind that of a trip. So a
+         * live one proves a supply only if a source could explain it, and never in a component of {@code start} that {@code
+         * hasJustTripped}.
+         */
+        IntList collectNodes(IntStream start, boolean hasJustTripped, IntConsumer switchConsumer) {
+            IntList unsupplied = new IntArrayList();
+            IntList queue = IntArrayList.toList(start);
+            int trippedCount = hasJustTripped ? queue.size() : 0;
+            for (int index = 0; index < queue.size(); index++) {
+                IntList component = takeComponent(queue.getInt(index), index >= trippedCount);
+                for (int number = 0; number < component.size(); number++) {
+                    int node = component.getInt(number);
+                    unsupplied.add(node);
+                    for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                        if (adjacency.getKind(edge).isSwitch() && isPassable.test(adjacency.getElement(edge))) {
+                            switchConsumer.accept(adjacency.getElement(edge));
+                            queue.add(adjacency.getTarget(edge));
+                        }
+                    }
+                }
+            }
+            return unsupplied;
+        }
+
+        /** Returns the certain component of {@code node}, or no node if it is supplied or was taken before. */
+        private IntList takeComponent(int node, boolean trustsSensors) {
+            IntList component = certainSearch.searchComponent(node);
+            if (!trustsSensors) {
+                IntList untaken = liveComponentByNode.getOrDefault(node, component);
+                untaken.forEach(liveComponentByNode::remove);
+                return untaken;
+            }
+            for (int index = 0; index < component.size(); index++) {
+                if (hasLiveSensor(component.getInt(index)) && possibleSearch.reachesSupply(node)) {
+                    component.forEach(member -> liveComponentByNode.put(member, component));
+                    return IntList.of();
+                }
+            }
+            return component;
+        }
     }
 
     /** Adds the nodes that {@code start} reaches to {@code visited}, breadth first, until one {@code isTarget}. */
@@ -247,9 +282,11 @@ public final class CircuitSearch {
     }
 
     private boolean hasLiveSensor(int node) {
-        return model.getShuntPoints(node)
-                .intStream()
-                .anyMatch(point -> topology.getReading(point) == Reading.LIVE && !topology.isOutOfService(point));
+        IntList points = model.getShuntPoints(node);
+        return !points.isEmpty()
+                && points.intStream()
+                        .anyMatch(
+                                point -> topology.getReading(point) == Reading.LIVE && !topology.isOutOfService(point));
     }
 
     private boolean isClosed(int device) {

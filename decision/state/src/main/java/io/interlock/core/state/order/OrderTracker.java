@@ -15,9 +15,10 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.PermitTable;
 import io.interlock.core.state.table.Transaction;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -149,12 +150,12 @@ public final class OrderTracker {
         if (trips.isEmpty()) {
             return;
         }
-        IntSet breakers =
-                IntOpenHashSet.toSet(trips.stream().mapToInt(trip -> OrderRules.findSwitch(state, trip.device())));
-        CircuitSearch circuits = new CircuitSearch(state.getTopology());
-        IntSet visitedNodes = new IntOpenHashSet();
-        for (Movement trip : trips) {
-            circuits.findDisconnectedSwitches(OrderRules.findSwitch(state, trip.device()), breakers, visitedNodes)
+        IntList breakers =
+                IntArrayList.toList(trips.stream().mapToInt(trip -> OrderRules.findSwitch(state, trip.device())));
+        List<BitSet> switchesByTrip = new CircuitSearch(state.getTopology()).findDisconnectedSwitches(breakers);
+        for (int index = 0; index < trips.size(); index++) {
+            Movement trip = trips.get(index);
+            switchesByTrip.get(index).stream()
                     .mapToObj(state.getModel().getPoints()::getId)
                     .forEach(device -> table.getStepIndices(device)
                             .forEach((id, indices) -> getProgress(id).applyUpstreamTrip(trip, indices)));
