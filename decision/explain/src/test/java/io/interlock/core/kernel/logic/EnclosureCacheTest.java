@@ -18,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * <pre>
@@ -69,6 +70,25 @@ class EnclosureCacheTest {
         assertThat(checkIslandCut(facts, Frame.CONDUCTING)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void traversesAnIslandOnlyForItsFirstProofsOfSeparation(boolean isFromTarget) {
+        for (int count = 0; count < EnclosureCache.CONNECTIONS_PER_ENTRY; count++) {
+            assertThat(checkSeparation("grid", Frame.CONDUCTING, isFromTarget)).isTrue();
+        }
+        long firstStep = traversal.getMeter().getStepCount();
+
+        assertThat(checkSeparation("grid", fixPosition("B7", false), isFromTarget))
+                .isTrue();
+
+        assertThat(traversal.getMeter().getStepCount() - firstStep).isLessThan(BREAKER_COUNT / 5);
+        assertThat(checkSeparation("grid", fixPosition("TIE", true), isFromTarget))
+                .isFalse();
+        assertThat(checkSeparation("n0", Frame.CONDUCTING, isFromTarget)).isFalse();
+        assertThat(checkSeparation("n0", fixPosition("B7", false), isFromTarget))
+                .isTrue();
+    }
+
     @Test
     void rejectsACutWhoseFrameClosesTheBoundary() {
         cacheIsland();
@@ -96,6 +116,13 @@ class EnclosureCacheTest {
                 assertThat(checkCut(current, atom, reused))
                         .as("seed %d, %s", seed, atom)
                         .isEqualTo(checkCut(current, atom, new Traversal(network, new WorkMeter())));
+
+                int target = (atom.start() + index) % network.getNodes().size();
+                Step.Cut separation =
+                        new Step.Cut(new Atom(atom.frame(), atom.start(), Feature.NONE, target, null), index % 3 == 0);
+                assertThat(checkCut(current, separation, reused))
+                        .as("seed %d, %s", seed, separation)
+                        .isEqualTo(checkCut(current, separation, new Traversal(network, new WorkMeter())));
             }
         }
         assertThat(cachedCount).isGreaterThan(10_000);
@@ -125,7 +152,19 @@ class EnclosureCacheTest {
         return checkCut(view, new Atom(frame, start, Feature.VOLTAGE, IdIndex.ABSENT, null), traversal);
     }
 
+    /** Checks a cut from the middle of the island to {@code otherNode}. */
+    private boolean checkSeparation(String otherNode, Frame frame, boolean isFromTarget) {
+        int middle = model.getNodes().requireIndex("n" + BREAKER_COUNT / 2);
+        int other = model.getNodes().requireIndex(otherNode);
+        Atom atom = new Atom(frame, isFromTarget ? other : middle, Feature.NONE, isFromTarget ? middle : other, null);
+        return checkCut(facts, new Step.Cut(atom, isFromTarget), traversal);
+    }
+
     private static boolean checkCut(Facts view, Atom atom, Traversal search) {
-        return ProofChecker.checkCut(new WorldSet(view), List.of(), new Step.Cut(atom, false), search, Long.MAX_VALUE);
+        return checkCut(view, new Step.Cut(atom, false), search);
+    }
+
+    private static boolean checkCut(Facts view, Step.Cut cut, Traversal search) {
+        return ProofChecker.checkCut(new WorldSet(view), List.of(), cut, search, Long.MAX_VALUE);
     }
 }

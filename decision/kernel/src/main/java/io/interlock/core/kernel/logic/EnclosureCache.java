@@ -5,6 +5,8 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.FeatureIndex;
 import io.interlock.core.model.Adjacency;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest large islands that lacked a feature, so that the proofs of their permits do not each traverse one. An entry
+ * The latest large islands that lacked a feature or a node, so that the proofs of their permits do not each traverse one. An entry
  * describes only the model, and every use reads the current values, so an outdated entry can fail but prove nothing false.
  */
 final class EnclosureCache {
@@ -22,8 +24,12 @@ final class EnclosureCache {
     /** Reading this many values of a list takes as long as visiting a node. */
     private static final int READS_PER_STEP = 4;
 
+    /** One proof rarely has this many long cuts of connections from one node, but the conflicts of one command can have dozens. */
+    static final int CONNECTIONS_PER_ENTRY = 12;
+
     private final List<Entry> entries = new ArrayList<>();
 
+    private final Int2IntMap connectionCountByStart = new Int2IntOpenHashMap();
     private long traversalCount;
 
     private record Entry(View view, Enclosure enclosure) {}
@@ -48,10 +54,16 @@ final class EnclosureCache {
             return enclosure;
         }
 
+        /** Returns whether the set has the start of {@code atom}, and lacks the target of a connection. */
+        boolean separatesEnds(Atom atom) {
+            return nodes.get(atom.start()) && !(atom.isConnection() && nodes.get(atom.target()));
+        }
+
         /** Returns true only if {@code atom} is false in all {@code worlds}, because no path leaves the set or ends in it. */
         boolean refutesAtom(Atom atom, WorldSet worlds, StepCounter meter) {
-            IntList ends = !atom.isConnection() && (atom.features() & ~VOLTAGE) == 0 ? voltageNodes : nodeList;
-            boolean isRefuted = nodes.get(atom.start());
+            IntList ends =
+                    atom.isConnection() ? IntList.of() : (atom.features() & ~VOLTAGE) == 0 ? voltageNodes : nodeList;
+            boolean isRefuted = separatesEnds(atom);
             int readCount = 0;
             for (int index = 0; isRefuted && index < ends.size(); index++, readCount++) {
                 isRefuted = !worlds.isTarget(atom, ends.getInt(index), Truth.UNCERTAIN);
@@ -64,20 +76,30 @@ final class EnclosureCache {
         }
     }
 
-    /** Returns the enclosure that has the start of {@code atom} in its view, or null. */
+    /** Returns an enclosure in the view of {@code atom} that separates its ends, or null. */
     @Nullable
     Enclosure findEnclosure(Atom atom) {
         for (Entry entry : entries) {
-            if (entry.view == atom.frame().view() && entry.enclosure.nodes.get(atom.start())) {
+            if (entry.view == atom.frame().view() && entry.enclosure.separatesEnds(atom)) {
                 return entry.enclosure;
             }
         }
         return null;
     }
 
-    /** Counts a long traversal, and returns true for every second one: an entry costs another, which a single use does not repay. */
-    boolean countTraversal() {
-        return ++traversalCount % 2 == 0;
+    /**
+     * Counts a long traversal for {@code atom}, and returns whether to store its island. An entry costs another traversal,
+     * which a single use does not repay. So it is stored at every second one for a feature, and after several connections
+     * with the same start.
+     */
+    boolean countTraversal(Atom atom) {
+        if (!atom.isConnection()) {
+            return ++traversalCount % 2 == 0;
+        }
+        if (connectionCountByStart.size() > MAX_ENTRY_COUNT) {
+            connectionCountByStart.clear();
+        }
+        return connectionCountByStart.mergeInt(atom.start(), 1, Integer::sum) % CONNECTIONS_PER_ENTRY == 0;
     }
 
     /**

@@ -137,8 +137,13 @@ public final class ProofChecker {
     public static boolean checkCut(
             WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
         Atom atom = cut.atom();
-        if (cut.isFromTarget() || atom.isConnection()) {
-            return traverseCut(worlds, assumptions, cut, traversal, stepLimit);
+        if (cut.isFromTarget()) {
+            if (!atom.isConnection()) {
+                return traverseCut(worlds, assumptions, cut, traversal, stepLimit);
+            }
+            // A connection is symmetric, and an enclosure must have the end from which the cut starts.
+            atom = new Atom(
+                    atom.frame(), /* start= */ atom.target(), atom.features(), /* target= */ atom.start(), null);
         }
         // A small network needs no enclosure, but only there can a test compare it with an exhaustive oracle.
         long localLimit = Math.min(
@@ -153,7 +158,7 @@ public final class ProofChecker {
         long firstStep = meter.getStepCount();
         boolean isValid = traverseCut(worlds, assumptions, cut, traversal, stepLimit);
         long usedSteps = meter.getStepCount() - firstStep;
-        if (isValid && usedSteps > localLimit && traversal.enclosures.countTraversal()) {
+        if (isValid && usedSteps > localLimit && traversal.enclosures.countTraversal(atom)) {
             // An island far larger than the cut would save nothing.
             traversal.enclosures.addIsland(atom, worlds.getFacts(), traversal, 2 * usedSteps);
         }

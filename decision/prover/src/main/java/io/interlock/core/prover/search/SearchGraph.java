@@ -18,6 +18,7 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +72,10 @@ final class SearchGraph {
             points |= 1L << position.device();
         }
         if (facts.tripVersion() != Facts.NO_TRIPS) {
-            for (int breaker : state.getRecentTrips().getBreakers().toIntArray()) {
-                points |= 1L << breaker;
+            // The work meter does not count this loop, so it must not grow with the trips of a storm.
+            for (IntIterator breakers = state.getRecentTrips().getBreakers().iterator();
+                    points != -1L && breakers.hasNext(); ) {
+                points |= 1L << breakers.nextInt();
             }
         }
         overriddenPoints = points;
