@@ -15,6 +15,7 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +165,30 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         runForMs(630_000);
         assertThat(getPendingDevices()).containsExactly("A.Q0");
         runForMs(15_000);
+        assertThat(getPendingDevices()).isEmpty();
+    }
+
+    /** The windows are 42 s for any switch, and 622 s for a synchronizing close. */
+    @ParameterizedTest
+    @CsvSource({
+        "35000, 0, false, A.Q0 A.Q1",
+        "45000, 0, false, A.Q0",
+        "45000, 0, true, ''",
+        "615000, 0, false, A.Q0",
+        "625000, 0, false, ''",
+        "0, 45000, false, A.Q0",
+        "0, 625000, false, ''"
+    })
+    void reportsEachSwitchThatACommandBeforeItsStartAndARestoreCanStillMove(
+            long uptimeMs, long restoreAgeMs, boolean isClosed, String expected) {
+        if (isClosed) {
+            moveBreaker(DOUBLE_ON);
+        }
+        runForMs(uptimeMs);
+        leader.sendMessage(new ReplicaToGateway.LastRestore(restoreAgeMs));
+        runForMs(1_000);
+        assertThat(String.join(" ", getPendingDevices())).isEqualTo(expected);
+        runForMs(625_000);
         assertThat(getPendingDevices()).isEmpty();
     }
 

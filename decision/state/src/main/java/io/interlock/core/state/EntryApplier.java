@@ -73,6 +73,7 @@ final class EntryApplier {
                 state.incarnation = restore.incarnation();
                 state.getTables().applyRestore(transaction);
                 if (transaction.getFormatLevel() >= OpenSwitches.RESTORE_LEVEL) {
+                    state.restoreLogTimeMs = transaction.getLogTimeMs();
                     state.getModel()
                             .getDefinition()
                             .stations()

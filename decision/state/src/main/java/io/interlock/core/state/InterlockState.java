@@ -93,6 +93,9 @@ public final class InterlockState implements OrderContext {
     @Nullable
     GridSettings settings;
 
+    @Nullable
+    Long restoreLogTimeMs;
+
     /**
      * At format level 1, which cannot store it, the ids of the proposals that are outdated or came from a snapshot. It may
      * differ between replicas, so only decisions read it.
@@ -115,6 +118,7 @@ public final class InterlockState implements OrderContext {
         state.logTimeMs = snapshot.logTimeMs();
         state.incarnation = snapshot.incarnation();
         state.modelVersion = snapshot.modelVersion();
+        state.restoreLogTimeMs = snapshot.restoreLogTimeMs();
         state.formatLevel =
                 FormatLevel.requireSupported(requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST));
         state.ruleModes = snapshot.ruleModes();
@@ -157,7 +161,8 @@ public final class InterlockState implements OrderContext {
                 orders.getMarks(),
                 proxyTable.getSelections(),
                 proxyTable.getRecentDispatches(),
-                modelVersion);
+                modelVersion,
+                restoreLogTimeMs);
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
@@ -168,6 +173,7 @@ public final class InterlockState implements OrderContext {
         copy.logTimeMs = logTimeMs;
         copy.incarnation = incarnation;
         copy.modelVersion = modelVersion;
+        copy.restoreLogTimeMs = restoreLogTimeMs;
         copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;
@@ -225,6 +231,11 @@ public final class InterlockState implements OrderContext {
 
     public long getIncarnation() {
         return incarnation;
+    }
+
+    /** Returns the log time of the latest restore or forced recovery, unless there was none at a format level that stores it. */
+    public @Nullable Long findRestoreLogTimeMs() {
+        return restoreLogTimeMs;
     }
 
     /** Returns the {@link FormatLevel} of the entries that follow. */

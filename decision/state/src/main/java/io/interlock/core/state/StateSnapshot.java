@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param network null before the bootstrap entry
  * @param formatLevel null for level 1
  * @param modelVersion a network version since which the model is unchanged
+ * @param restoreLogTimeMs when the latest restore or forced recovery started this incarnation
  */
 public record StateSnapshot(
         long version,
@@ -38,4 +39,5 @@ public record StateSnapshot(
         @SinceLevel(3) List<SwitchMark> switchMarks,
         @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
         @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches,
-        @SinceLevel(value = 4, omittable = true) long modelVersion) {}
+        @SinceLevel(value = 4, omittable = true) long modelVersion,
+        @SinceLevel(value = 4, omittable = true) @Nullable Long restoreLogTimeMs) {}

@@ -88,10 +88,10 @@ final class StationMonitor {
             point.listMonitoredAddresses()
                     .forEach(address -> events.put(new ObjectKey(point.point(), address), new UnconfirmedEvent()));
         }
-        recentCommands = new RecentCommands(station.settings().getMaxCommandDelayMs());
+        recentCommands = new RecentCommands(station.settings().getMaxCommandDelayMs(), loop.getMonotonicTimeNs());
         commandObservers.setObserver(
                 station.getId(),
-                delivery -> loop.execute(() -> recentCommands.addCommand(delivery, loop.getMonotonicTimeNs())));
+                message -> loop.execute(() -> recentCommands.applyMessage(message, loop.getMonotonicTimeNs())));
         reporter.addEventListener(station.getId(), received -> loop.execute(() -> adoptEvents(received)));
     }
 

@@ -10,6 +10,7 @@ import io.interlock.core.model.Action;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.RawValue;
+import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The readings of one station on one connection, and the stream that reports them. */
@@ -228,8 +230,7 @@ final class StationReadings {
         lastPollStationClockMs = toStationClockMs.applyAsLong(sendTimeNs);
         RecentCommands recentCommands = monitor.getRecentCommands();
         recentCommands.applyPoll(sendTimeNs, command -> showsEndOfCommand(command, commonAddress));
-        stream.setInheritedPendingDevices(
-                recentCommands.listDevicesBefore(stream.getHeader().incarnation()));
+        stream.setInheritedPendingDevices(listInheritedPendingDevices(recentCommands, sendTimeNs));
         Long freshAtNs = watermark.getTimeNs();
         if (freshAtNs != null) {
             stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
@@ -245,6 +246,23 @@ final class StationReadings {
         for (int index = 0; index < objects.size() && pointProblem == null; index++) {
             pointProblem = objects.get(index).describeProblem();
         }
+    }
+
+    private List<String> listInheritedPendingDevices(RecentCommands recentCommands, long sendTimeNs) {
+        List<String> devices =
+                recentCommands.listDevicesBefore(stream.getHeader().incarnation());
+        if (!recentCommands.mayHaveUnknownCommand(/* synchronize= */ true, sendTimeNs)
+                || getSettings().isShadow()) {
+            return devices;
+        }
+        boolean mayAnyDriveRun = recentCommands.mayHaveUnknownCommand(/* synchronize= */ false, sendTimeNs);
+        Stream<String> commandableDevices = points.stream()
+                .filter(point -> mayAnyDriveRun
+                        ? !point.addresses().listCommandAddresses().isEmpty()
+                        : point.addresses().synchronizeAddress() != PointList.NO_ADDRESS
+                                && point.getRawValue() != ValueDecoder.toPosition(true))
+                .map(point -> point.addresses().point());
+        return Stream.concat(devices.stream(), commandableDevices).distinct().toList();
     }
 
     private List<String> listExcludedPoints() {

@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
-/** Passes each dispatched command to the observer of its station, also if this gateway has no link to that station. */
+/** Passes each dispatched command, and each restore that may have lost some, to the observer of a station, also if this gateway has no link to that station. */
 public final class CommandObservers implements LeaderChannel.Listener {
-    private final Map<String, Consumer<DeliverCommand>> observersByStation = new ConcurrentHashMap<>();
+    private final Map<String, Consumer<ReplicaToGateway>> observersByStation = new ConcurrentHashMap<>();
 
     /** {@code observer} runs on the uplink's event loop. */
-    public void setObserver(String station, Consumer<DeliverCommand> observer) {
+    public void setObserver(String station, Consumer<ReplicaToGateway> observer) {
         observersByStation.put(station, observer);
     }
 
@@ -21,11 +21,13 @@ public final class CommandObservers implements LeaderChannel.Listener {
     @Override
     public void onMessage(ReplicaToGateway message) {
         if (message instanceof DeliverCommand delivery) {
-            Consumer<DeliverCommand> observer =
+            Consumer<ReplicaToGateway> observer =
                     observersByStation.get(delivery.command().station());
             if (observer != null) {
                 observer.accept(delivery);
             }
+        } else if (message instanceof ReplicaToGateway.LastRestore) {
+            observersByStation.values().forEach(observer -> observer.accept(message));
         }
     }
 }

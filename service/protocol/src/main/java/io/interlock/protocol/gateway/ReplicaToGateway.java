@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogConfirmation.class, name = "eventLogConfirmation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.EventLogChanges.class, name = "eventLogChanges"),
     @JsonSubTypes.Type(value = ReplicaToGateway.UnconfirmedEvents.class, name = "unconfirmedEvents"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.LastRestore.class, name = "lastRestore"),
     @JsonSubTypes.Type(value = ReplicaToGateway.CatalogChanges.class, name = "catalogChanges"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
@@ -62,6 +63,14 @@ public sealed interface ReplicaToGateway {
      * @param catalogId changes whenever the content of the {@link Catalog} does, and is equal on all replicas
      */
     record LeaderHeartbeat(long term, long incarnation, long logTimeMs, String catalogId) implements ReplicaToGateway {}
+
+    /**
+     * Precedes the first {@link Catalog} of a gateway, which cannot know the commands of the previous incarnation.
+     *
+     * @param ageMs the time since a restore or forced recovery started the current one
+     */
+    @SinceLevel(4)
+    record LastRestore(long ageMs) implements ReplicaToGateway {}
 
     /** The part of the model that a gateway needs. It answers a {@link GatewayToReplica.CatalogRequest}. */
     record Catalog(String catalogId, List<StationPoints> stations) implements ReplicaToGateway {}

@@ -242,8 +242,12 @@ public final class GatewayEndpoint {
         leader.diagnoses().replayUnconfirmedEvents(session);
         switch (message) {
             case GatewayToReplica.KeepAlive ignored -> {}
-            case GatewayToReplica.CatalogRequest request ->
+            case GatewayToReplica.CatalogRequest request -> {
+                if (request.knownCatalogId() == null) {
+                    sendLastRestore(leader.sequencer().getSpeculativeState(), session);
+                }
                 sendCatalog(leader.catalog(), session, request.knownCatalogId());
+            }
             case GatewayToReplica.LinkProblemReport report ->
                 leader.diagnoses().logProblems(session.getGatewayId(), report.problemsByStation());
             case GatewayToReplica.UnconfirmedEventReport report ->
@@ -359,6 +363,13 @@ public final class GatewayEndpoint {
             leadership
                     .sequencer()
                     .submitTelemetry(new TelemetryBatch(gatewayId, List.of(), List.of(), List.of(), true), () -> {});
+        }
+    }
+
+    private static void sendLastRestore(InterlockState state, GatewaySession session) {
+        Long restoreLogTimeMs = state.findRestoreLogTimeMs();
+        if (restoreLogTimeMs != null) {
+            session.sendMessage(new ReplicaToGateway.LastRestore(state.getLogTimeMs() - restoreLogTimeMs));
         }
     }
 

@@ -124,7 +124,8 @@ public final class LongHistoryGenerator {
                 state.switchMarks(),
                 state.proxySelections(),
                 state.recentDispatches(),
-                0));
+                0,
+                null));
         long ageMs = endTimeMs - computeWallTimeMs(version + offset);
         history.addCheckpoint(
                 version + offset, checkpoints.lastEntry().getValue().logTimeMs() - ageMs, bytes);
