@@ -21,4 +21,5 @@ During an upgrade from 3.1.0, the gateways still evict each other.
 
 **Tests.** `SingleSocketOutstationTest`, and `SingleActiveConnectionTest.standbyConnectionReturnsAfterAForeignMasterHasGone` against field-50.
 
-**Rerun.** No disconnection in 30 s, as in the control. The script of field-50 held at 0.2 s (the alarm after 4 evictions), and in that of field-51 all 20 openings ran.
+**Rerun.** No disconnection in 30 s, as in the control. The script of field-50 held at 0.2 s and 0.5 s (the alarm, after 4 evictions), and in that of field-51 all 20 openings ran.
+The set-up of field-52 fails, because it needs a suspension during the upgrade.

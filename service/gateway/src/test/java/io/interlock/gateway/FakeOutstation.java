@@ -33,6 +33,7 @@ final class FakeOutstation implements ConnectionHandler {
     final List<Asdu> commands = new ArrayList<>();
     Consumer<Asdu> interrogationHandler = this::answerInterrogation;
     Consumer<Asdu> commandHandler = this::confirmRequest;
+    Runnable startHandler = () -> {};
     int connectionCount;
     long lagMs;
     private final SimulatedProcess process;
@@ -118,6 +119,9 @@ final class FakeOutstation implements ConnectionHandler {
     @Override
     public void onFrame(byte[] payload) {
         byte[] asduBytes = link.receiveFrame(payload, process.getMonotonicTimeNs());
+        if (LinkLayer.isStartRequest(payload)) {
+            startHandler.run();
+        }
         if (asduBytes == null) {
             return;
         }

@@ -46,6 +46,7 @@ final class DataTransfer {
     private final EventLoop loop;
     private final LongUnaryOperator toStationClockMs;
     private final CommandSequencer commands;
+    private final StartBarrier startBarrier;
 
     /** The unterminated interrogation of another master that replaced no poll. */
     private @Nullable Asdu relayedInterrogation;
@@ -56,6 +57,7 @@ final class DataTransfer {
     private @Nullable Asdu waitingInterrogation;
     private long lastReplyActivityNs;
     private boolean hasRelayedInterrogation;
+    private boolean hasSurplusResponse;
     private long relayedSendTimeNs;
     private @Nullable Long latestAnsweredSendTimeNs;
 
@@ -77,7 +79,13 @@ final class DataTransfer {
         }
     }
 
-    DataTransfer(RequestSender sender, Iec104Driver driver, EventLoop loop, LongUnaryOperator toStationClockMs) {
+    DataTransfer(
+            RequestSender sender,
+            Iec104Driver driver,
+            EventLoop loop,
+            LongUnaryOperator toStationClockMs,
+            StartBarrier startBarrier) {
+        this.startBarrier = startBarrier;
         this.sender = sender;
         this.driver = driver;
         this.loop = loop;
@@ -148,6 +156,10 @@ final class DataTransfer {
         waitingInterrogation = poller != null && poller.tryReplaceNextPoll(request) ? null : request;
     }
 
+    boolean hasSurplusResponse() {
+        return hasSurplusResponse;
+    }
+
     boolean hasWaitingInterrogation() {
         return waitingInterrogation != null
                 || pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
@@ -194,6 +206,9 @@ final class DataTransfer {
     /** Call it after each command, frame and timer. */
     void sendDueRequests(long nowNs) {
         commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));
+        if (!startBarrier.tryPass(nowNs)) {
+            return;
+        }
         boolean isSelectOutstanding = commands.isSelectOutstanding();
         if (!isSelectOutstanding) {
             clockSetters.values().forEach(setter -> setter.sendIfDue(nowNs));
@@ -247,6 +262,7 @@ final class DataTransfer {
             pollers.forEach(addressed -> addressed.joinBroadcast(request, nowNs));
         } else if (poller == null) {
             openInterrogationCounts.merge(new InterrogationKey(request), 1, Integer::sum);
+            pollers.forEach(addressed -> addressed.addAmbiguousRequest(request, nowNs));
         }
         relayedInterrogation = request;
         waitingInterrogation = null;
@@ -271,7 +287,7 @@ final class DataTransfer {
         }
         Poller poller = pollersByCommonAddress.get(response.commonAddress());
         if (poller != null) {
-            return poller.acceptInterrogationResponse(response, nowNs);
+            return acceptPollResponse(poller, response, nowNs);
         }
         if (isLast) {
             openInterrogationCounts.computeIfPresent(
@@ -281,11 +297,23 @@ final class DataTransfer {
         }
         // Some stations mirror the broadcast address once, instead of responding with each of their own.
         for (Poller addressed : pollersByCommonAddress.values()) {
+            addressed.removeAmbiguousRequests(response.commonAddress());
             if (response.isBroadcast() && addressed.isAwaitingBroadcastReply()) {
                 addressed.acceptInterrogationResponse(response, nowNs);
             }
         }
         return false;
+    }
+
+    private boolean acceptPollResponse(Poller poller, Asdu response, long nowNs) {
+        try {
+            return poller.acceptInterrogationResponse(response, nowNs);
+        } catch (InvalidInputException exception) {
+            // Earlier replies may have counted for later polls, and readings outlast their connection by up to 2 s.
+            hasSurplusResponse = true;
+            listStations(response.commonAddress()).forEach(this::discardReadings);
+            throw exception;
+        }
     }
 
     /** Call it while the station cannot answer through no fault of its own. */

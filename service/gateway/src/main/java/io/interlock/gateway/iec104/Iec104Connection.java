@@ -41,6 +41,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final long epoch;
     private final long clockOriginNs;
     private final LinkLayer link;
+    private final StartBarrier startBarrier;
     private final DataTransfer transfer;
     private final EventAcknowledger acknowledger;
     private final IdleDetector idleDetector;
@@ -57,7 +58,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
             Iec104Driver driver,
             Outstation outstation,
             List<StationMonitor> monitors,
-            ConnectionListener listener) {
+            ConnectionListener listener,
+            boolean hadSurplusResponse) {
         super(context, loop, TIMER_INTERVAL_NS);
         this.driver = driver;
         this.outstation = outstation;
@@ -68,7 +70,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         clockOriginNs = loop.getMonotonicTimeNs();
         link = new LinkLayer(
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
-        transfer = new DataTransfer(this, driver, loop, this::toStationClockMs);
+        startBarrier = new StartBarrier(link, outstation.getLinkParameters().k(), hadSurplusResponse);
+        transfer = new DataTransfer(this, driver, loop, this::toStationClockMs, startBarrier);
         idleDetector = new IdleDetector(clockOriginNs);
         backlogDetector = new BacklogDetector(clockOriginNs);
         acknowledger = new EventAcknowledger(
@@ -100,7 +103,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         link.checkTimers(nowNs);
         if (link.isStarted()) {
             transfer.sendDueRequests(nowNs);
-            transfer.checkPolls(nowNs);
+            if (startBarrier.isOverdue(nowNs)) {
+                setProblem("the TESTFR after STARTDT is not confirmed; check the network");
+            } else if (startBarrier.isPassed()) {
+                transfer.checkPolls(nowNs);
+            }
         } else if (nowNs - requireNonNullElse(startRequestTimeNs, clockOriginNs) > START_PROBLEM_DELAY_NS) {
             setProblem(startRequestTimeNs == null ? null : "STARTDT is not confirmed" + describeStartSettings());
         }
@@ -111,10 +118,14 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, nowNs);
         if (asduBytes != null) {
+            if (!startBarrier.isPassed()) {
+                scheduleTimer(startBarrier.recordAsdu(nowNs));
+            }
             boolean isOwnResponse = acceptAsdu(asduBytes, nowNs);
             listener.onAsdu(asduBytes, isOwnResponse);
             acknowledger.acceptFrame(nowNs);
         } else if (!wasStarted && link.isStarted()) {
+            scheduleTimer(startBarrier.startWaiting(nowNs));
             startStations(nowNs);
             listener.onStart();
         }
@@ -156,6 +167,16 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     @Override
     public boolean isAwaitingCatalog() {
         return !cluster.hasCatalog();
+    }
+
+    @Override
+    public boolean isAwaitingRepetitions() {
+        return !startBarrier.isPassed() && !startBarrier.isOverdue(loop.getMonotonicTimeNs());
+    }
+
+    /** Returns true if an interrogation response that fits no request has ended this connection. */
+    boolean hasSurplusResponse() {
+        return transfer.hasSurplusResponse();
     }
 
     @Override

@@ -70,6 +70,12 @@ final class PollSchedule {
         isUrgent = true;
     }
 
+    /** Like {@link #scheduleEarlyPoll}, even if the station is busy. */
+    void scheduleImmediatePoll(long nowNs) {
+        latestTimeNs = nowNs;
+        scheduleEarlyPoll(nowNs);
+    }
+
     /** Like {@link #requestEarlyPoll}, for a caller that no frame or timer follows. */
     void scheduleEarlyPoll(long nowNs) {
         if (!isUrgent) {

@@ -35,6 +35,7 @@ final class Poller {
     private final LongConsumer completionListener;
     private final MissingPointReader reader;
     private final UnterminatedReply unterminatedReply = new UnterminatedReply();
+    private final AmbiguousRequests ambiguousRequests = new AmbiguousRequests();
     private final Map<Integer, MonitoredObject> objectsByAddress = new LinkedHashMap<>();
 
     /** Data before the confirmation. It belongs to the reply only if the termination follows without a confirmation. */
@@ -48,6 +49,7 @@ final class Poller {
     private int previousQualifier;
     private boolean isPreviousRelayed;
     private boolean isDiscarded;
+    private boolean isSurplusReply;
     private boolean isPublished;
     private @Nullable String rejection;
     private long lastResponseNs;
@@ -109,7 +111,11 @@ final class Poller {
     /** Returns true if it has sent a poll. */
     boolean startPollIfDue(boolean isStationBusy, long nowNs) {
         boolean isNeeded = !objectsByAddress.isEmpty() || waitingRelayedRequest != null;
-        if (isNeeded && phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isStationBusy, nowNs)) {
+        if (isNeeded
+                && phase == Phase.IDLE
+                && ambiguousRequests.tryEndPause(nowNs)
+                && sender.isWindowOpen()
+                && schedule.isDue(isStationBusy, nowNs)) {
             phase = Phase.REQUESTED;
             isBroadcast = false;
             sendRequest(nowNs);
@@ -141,6 +147,17 @@ final class Poller {
             isBroadcast = true;
             prepareRequest(nowNs);
         }
+    }
+
+    /** Records that {@code request} for a common address without a poll is sent now. */
+    void addAmbiguousRequest(Asdu request, long nowNs) {
+        if (phase != Phase.TIMED_OUT && !objectsByAddress.isEmpty() && coversPolledPoints(request)) {
+            ambiguousRequests.addInterrogation(request.commonAddress(), nowNs);
+        }
+    }
+
+    void removeAmbiguousRequests(int respondingAddress) {
+        ambiguousRequests.removeInterrogations(respondingAddress);
     }
 
     boolean isAwaitingBroadcastReply() {
@@ -195,15 +212,19 @@ final class Poller {
 
     /** Returns false if {@code request} of another master does not cover the polled points. */
     boolean tryReplaceNextPoll(Asdu request) {
-        int requestedQualifier = request.objects().getFirst().value();
-        if (request.isTest()
-                || (requestedQualifier != Asdu.GENERAL_INTERROGATION
-                        && requestedQualifier != settings.getInterrogationQualifier())) {
+        if (!coversPolledPoints(request)) {
             return false;
         }
         waitingRelayedRequest = request;
         schedule.requestEarlyPoll();
         return true;
+    }
+
+    private boolean coversPolledPoints(Asdu request) {
+        int requestedQualifier = request.objects().getFirst().value();
+        return !request.isTest()
+                && (requestedQualifier == Asdu.GENERAL_INTERROGATION
+                        || requestedQualifier == settings.getInterrogationQualifier());
     }
 
     /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
@@ -220,6 +241,9 @@ final class Poller {
                 && (!settings.expectsInterrogationTermination() || (rejection != null && earlyValues.isEmpty()));
         if (isLateTermination) {
             return isOwnReplyCause(qualifier);
+        }
+        if (phase == Phase.IDLE && ambiguousRequests.acceptSurplusReply()) {
+            startSurplusReply(nowNs);
         }
         if (isOutstanding() && response.isRejection()) {
             acceptRejection(response, nowNs);
@@ -334,14 +358,26 @@ final class Poller {
         waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
         isDiscarded = false;
+        isSurplusReply = false;
         isPublished = false;
         objectsByAddress.values().forEach(MonitoredObject::startPoll);
         if (!settings.expectsInterrogationTermination()) {
             unterminatedReply.startReply(qualifier, objectsByAddress.keySet());
         }
         schedule.recordRequest(nowNs);
+        ambiguousRequests.addPoll(nowNs);
         restartTimeout(nowNs);
         return request;
+    }
+
+    /** Tracks the reply to an ambiguous request as a relayed poll that proves nothing. */
+    private void startSurplusReply(long nowNs) {
+        phase = Phase.REQUESTED;
+        isBroadcast = false;
+        isRelayed = true;
+        isDiscarded = true;
+        isSurplusReply = true;
+        restartTimeout(nowNs);
     }
 
     private void acceptRejection(Asdu response, long nowNs) {
@@ -351,6 +387,7 @@ final class Poller {
         if (!Cause.isError(response.cause())) {
             schedule.recordBusyRejection(nowNs);
         }
+        recordEndOfReply(nowNs);
     }
 
     private void applyReply(MonitoredObject object, int value, long nowNs) {
@@ -372,8 +409,17 @@ final class Poller {
         phase = Phase.IDLE;
         rejection = null;
         lastCompletionNs = nowNs;
-        schedule.recordReply(nowNs);
+        if (!isSurplusReply) {
+            schedule.recordReply(nowNs);
+        }
+        recordEndOfReply(nowNs);
         publishReply();
+    }
+
+    private void recordEndOfReply(long nowNs) {
+        if (!isSurplusReply && ambiguousRequests.recordReply(nowNs)) {
+            schedule.scheduleImmediatePoll(nowNs);
+        }
     }
 
     private boolean hasAllObjects() {
@@ -384,7 +430,7 @@ final class Poller {
         if (!isDiscarded && !isPublished) {
             isPublished = true;
             objectsByAddress.values().forEach(MonitoredObject::finishPoll);
-            completionListener.accept(schedule.getSendTimeNs());
+            completionListener.accept(ambiguousRequests.getReplyTimeNs());
         }
     }
 }

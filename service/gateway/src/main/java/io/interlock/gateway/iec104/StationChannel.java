@@ -39,5 +39,8 @@ public interface StationChannel {
     /** Returns true if the connection sends no polls yet, because the gateway has no catalog. */
     boolean isAwaitingCatalog();
 
+    /** Returns true if the connection sends no polls yet, because the outstation may still repeat old ASDUs, and is responsive. */
+    boolean isAwaitingRepetitions();
+
     void close(String reason);
 }

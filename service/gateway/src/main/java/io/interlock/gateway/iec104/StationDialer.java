@@ -41,6 +41,8 @@ final class StationDialer implements Cancellable {
     /** The certificate may name any station of the outstation, so each failed attempt is followed by the next one. */
     private int expectedStationIndex;
 
+    private boolean hadSurplusResponse;
+
     StationDialer(DriverContext context, EventLoop loop, Iec104Driver driver, Outstation outstation, Network network) {
         this.context = context;
         this.loop = loop;
@@ -126,7 +128,7 @@ final class StationDialer implements Cancellable {
                 return;
             }
 
-            session = new Iec104Connection(context, loop, driver, outstation, monitors, listener);
+            session = new Iec104Connection(context, loop, driver, outstation, monitors, listener, hadSurplusResponse);
             session.onOpen(connection);
         }
 
@@ -148,6 +150,7 @@ final class StationDialer implements Cancellable {
             timeout.cancel();
             if (session != null) {
                 session.onClose(reason);
+                hadSurplusResponse = session.hasSurplusResponse();
                 monitors.forEach(StationMonitor::recordTransferEnd);
             } else {
                 reportFailure(reason);

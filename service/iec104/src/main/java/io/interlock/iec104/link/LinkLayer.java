@@ -85,6 +85,19 @@ public final class LinkLayer {
         }
     }
 
+    /** Sends TESTFR, unless one is outstanding. */
+    public void sendTestFrame(long nowNs) {
+        if (!isTestOutstanding) {
+            isTestOutstanding = true;
+            testSentNs = nowNs;
+            sendControlFrame(TESTFR_ACT);
+        }
+    }
+
+    public boolean isTestOutstanding() {
+        return isTestOutstanding;
+    }
+
     public static boolean isStartRequest(byte[] frame) {
         return frame.length == CONTROL_BYTES && readWord(frame, 0) == STARTDT_ACT;
     }
@@ -183,9 +196,7 @@ public final class LinkLayer {
         if (isTestOutstanding) {
             checkAcknowledgementTimeout("TESTFR", nowNs - testSentNs);
         } else if (nowNs - lastReceiveNs >= SECONDS.toNanos(parameters.t3Seconds())) {
-            isTestOutstanding = true;
-            testSentNs = nowNs;
-            sendControlFrame(TESTFR_ACT);
+            sendTestFrame(nowNs);
         }
         boolean isT2Expired = false;
         while (!unacknowledgedReceiveTimesNs.isEmpty()

@@ -36,7 +36,10 @@ public record BehaviorSelection(List<String> items) {
     /** Returns at most one behavior of commands and one other variant. Successive indices cover every such pair. */
     public static Set<OutstationBehavior> mixBehaviors(int index) {
         Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
-        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, EnumSet.complementOf(COMMAND_BEHAVIORS))) {
+        Set<OutstationBehavior> variants = EnumSet.complementOf(COMMAND_BEHAVIORS);
+        // Another variant would change the behaviors of every station in each seeded run.
+        variants.remove(OutstationBehavior.REPEATED_REPLIES);
+        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, variants)) {
             group.stream().skip(index % (group.size() + 1)).findFirst().ifPresent(behaviors::add);
         }
         if (behaviors.contains(OutstationBehavior.UNLISTED_POINTS)) {

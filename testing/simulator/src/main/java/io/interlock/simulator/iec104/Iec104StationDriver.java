@@ -40,6 +40,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
     private final ReplyCache stationCache = new ReplyCache(STATION_CACHE_LIFETIME_NS);
     private final List<MasterConnection> connections = new ArrayList<>();
     private final Map<Integer, Cancellable> hiddenTravelTimers = new HashMap<>();
+    private final List<byte[]> unacknowledgedResponses = new ArrayList<>();
     private final Cancellable listener;
     private boolean isClosed;
 
@@ -144,9 +145,15 @@ public final class Iec104StationDriver implements ProtocolDriver {
 
     void activateConnection(MasterConnection started) {
         if (hasBehavior(OutstationBehavior.SINGLE_ACTIVE_CONNECTION)
-                || hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+                || hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)
+                || hasBehavior(OutstationBehavior.REPEATED_REPLIES)) {
             connections.stream().filter(other -> !other.equals(started)).forEach(MasterConnection::deactivate);
         }
+    }
+
+    /** Returns the mutable list of the responses that the next started connection repeats. */
+    List<byte[]> getUnacknowledgedResponses() {
+        return unacknowledgedResponses;
     }
 
     /** Returns false if the station stopped during the handshake of {@code connection}. */

@@ -14,6 +14,8 @@ import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.Identity;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,10 @@ final class MasterConnection implements ConnectionHandler {
     private final ReplyCache cache;
     private final LinkLayer link;
     private final EventQueue events;
+
+    /** For {@link OutstationBehavior#REPEATED_REPLIES}, the unacknowledged responses by frame index. */
+    private final NavigableMap<Long, byte[]> sentResponses = new TreeMap<>();
+
     private @Nullable ImpairedConnection connection;
     private Cancellable timer = () -> {};
     private String gatewayId = "";
@@ -87,6 +93,7 @@ final class MasterConnection implements ConnectionHandler {
         byte[] asduBytes = link.receiveFrame(payload, getTimeNs());
         if (isActive) {
             events.acknowledgeFrames(link.getAcknowledgedCount());
+            sentResponses.headMap(link.getAcknowledgedCount()).clear();
         }
         if (link.isStarted() != wasStarted) {
             changeTransferState();
@@ -120,6 +127,8 @@ final class MasterConnection implements ConnectionHandler {
     void deactivate() {
         if (isActive) {
             events.requeueUnacknowledgedEvents();
+            driver.getUnacknowledgedResponses().addAll(sentResponses.values());
+            sentResponses.clear();
         }
         isActive = false;
         commands.cancelSelection(this);
@@ -134,6 +143,9 @@ final class MasterConnection implements ConnectionHandler {
         if (link.isStarted()) {
             driver.activateConnection(this);
             isActive = true;
+            List<byte[]> repeatedResponses = List.copyOf(driver.getUnacknowledgedResponses());
+            driver.getUnacknowledgedResponses().clear();
+            repeatedResponses.forEach(this::sendAsdu);
             isOverflowSignaled = false;
             if (!driver.hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
                 // No events were kept for this connection while it was stopped.
@@ -247,6 +259,11 @@ final class MasterConnection implements ConnectionHandler {
     }
 
     private void sendAsdu(byte[] asdu) {
+        if (driver.hasBehavior(OutstationBehavior.REPEATED_REPLIES)
+                && link.isWindowOpen()
+                && AsduCodec.readCause(asdu) != Cause.SPONTANEOUS) {
+            sentResponses.put(sentAsduCount, asdu);
+        }
         sentAsduCount++;
         closeOnLinkError(() -> link.sendAsdu(asdu, getTimeNs()));
     }

@@ -55,7 +55,9 @@ public enum OutstationBehavior {
     /** Has a line of 9.6 kbit/s per 110 points, and sends only changes. */
     SLOW_LINK,
     /** Has 1,300 points outside the point list and interrogation group 1. */
-    UNLISTED_POINTS;
+    UNLISTED_POINTS,
+    /** Has one active connection. After STARTDT it repeats the responses that the previous one left unacknowledged. */
+    REPEATED_REPLIES;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {
@@ -96,7 +98,8 @@ public enum OutstationBehavior {
 
     private Map<String, Object> getRequiredSettings() {
         return switch (this) {
-            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE -> Map.of("singleActiveConnection", true);
+            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE, REPEATED_REPLIES ->
+                Map.of("singleActiveConnection", true);
             case UNTAGGED_COMMANDS -> Map.of("commandTimeTags", false);
             case DIRECT_EXECUTE -> Map.of("directExecute", true);
             case PULSE_QUALIFIER -> Map.of("commandQualifier", 1);

@@ -84,6 +84,21 @@ class Iec104ExecutionTest {
     }
 
     @Test
+    void recoversAtAStationThatRepeatsItsUnacknowledgedReplies() {
+        startCluster(OutstationBehavior.REPEATED_REPLIES);
+        cluster.runForMs(1_200);
+        String standby = getLink().activeGateway().equals("g1") ? "g2" : "g1";
+        cluster.dropStationLinks("A", getLink().activeGateway());
+        cluster.runForMs(500);
+
+        for (int step = 0; step < 100; step++) {
+            assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+            assertThat(getLink().activeGateway()).isEqualTo(standby);
+            cluster.runForMs(100);
+        }
+    }
+
+    @Test
     void outdatedEventOfAReplacedGatewayDoesNotReplaceTheLatestOne() {
         startCluster(OutstationBehavior.STATION_WIDE_CACHE);
         String replaced = getLink().activeGateway();
