@@ -49,13 +49,27 @@ Such a rule costs up to eight graph searches for each atom; that was not timed. 
 **Tests.** `SilentAreaTest` (the two `permits...` tests fail without the fix, and five cases keep their refusal), `LogValidityTest.acceptsARefusalWhoseSearchLeftAnOpeningRuleAsANote`.
 `EvaluatorPropertyTest.staysSoundAtEveryWorkLimit` now accepts the note in place of the reason, if a reading is unknown. There is no case on real processes, because no setting lowers the limit.
 
+## The verdict depended on earlier requests (known bug 30)
+
+**Symptom.** On 2 of 200,000 seeds, a conflict under `DISCONNECTOR_IN_TRAVEL` reached its limit unless a cache saved work.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 69,729 | A cached support proved a permit at a silent device, for which the prover searches no proof of its own. Without it, a safe close was refused. | Before an undecided conflict counts, that search gets its 20,000 steps. |
+| 62,594 | A conflict got a quarter of the remaining steps, which depend on the cached proofs of other conflicts. | It gets a quarter of the whole limit, and at most half of the remaining steps. |
+
+**Cost.** The worst request of `restoration` rose from 342,751 to 417,660 steps, and that of `mostly-silent-crowded` from 721,305 to 729,026. Their means rose by about 1%.
+The worst of `french-like` fell from 830,175 to 806,182. The six other traces, and all permitted and undecided counts, are unchanged.
+
+**Tests.** Both seeds are in `EvaluatorPropertyTest.returnsTheSameVerdictFromAStateWithoutHistory`. Of 40,000 further seeds, two failed for [another cause](bug-permit-rows-ignore-synchro-check.md).
+
 ## Still open
 
 - **Five requests stay undecided** (`WorkGateTest.leavesRequestsUndecided`). Each closes a switch, and the longer regions do not exclude a dispatched close
   at a silent station under `DISCONNECTOR_IN_TRAVEL`. With 8 million steps the prover found neither a proof nor a violating world, so we do not know whether they are safe.
+  The search for the permit's own proof decides none of them.
 - **The timeout of a repeated search has no step limit,** because `Search.hasEnded` stays true. It was left: an attempt after an ended search checks its hints
   without a limit anyway, so a limit here would add undecided refusals and leave the longest stall as it is. This is from reading, and has no test.
-- **Known bug 30** failed on 2 of 200,000 seeds, and both have the same cause: a conflict under `DISCONNECTOR_IN_TRAVEL` reaches its limit, unless a cache saves work.
-  In seed 69,729, a cached support proves a permit at a silent device, for which the prover searches no proof of its own; without it, a safe close is refused.
-  In seed 62,594, a cached proof of another conflict leaves the budget for the 122,965 steps that the violating world needs. Any limit has such a border,
-  so only a prover that decides these conflicts would remove it. `EvaluatorPropertyTest.leavesAConflictUndecidedDependingOnEarlierRequests` has both seeds.
+- **At a work limit, the verdict can still depend on earlier requests** (known bug 30). A cached proof costs one check, so it decides a claim whose search would reach the limit.
+  Whether that search would is known only after running it. So equal verdicts need either no cache, or a prover that decides every claim within the limit.
+  At a limit of 256 steps, 88 of 1,200 verdicts differ (`EvaluatorPropertyTest.leavesAClaimUndecidedDependingOnEarlierRequests`). At the real limit, no such case is known.

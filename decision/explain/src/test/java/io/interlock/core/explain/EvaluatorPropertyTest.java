@@ -49,6 +49,7 @@ class EvaluatorPropertyTest {
     private static final long SEED_COUNT = Long.getLong("rules.seeds", 3_000);
     private static final long FIRST_SEED = Long.getLong("rules.firstSeed", 0);
     private static final int COMMANDS_PER_SEED = 24;
+    private static final int LOW_STEP_LIMIT = 256;
     private static final int MAX_REPORTED_FAILURES = 20;
     private static final Pattern HOLD_ID = Pattern.compile("\\bT-(n\\d+)");
 
@@ -330,9 +331,10 @@ class EvaluatorPropertyTest {
 
     @Test
     void returnsTheSameVerdictFromAStateWithoutHistory() {
-        // In these networks, a cached proof precedes a claim that several worlds violate.
-        LongStream rareSeeds =
-                LongStream.of(71_000_427, 71_001_524, 71_001_822, 71_023_151, 71_035_497, 71_039_286, 73_029_819);
+        // In the last seven networks, a cached proof precedes a claim that several worlds violate.
+        // In 62,594 and 69,729, a cached proof or support saves part of the search for a costly conflict.
+        LongStream rareSeeds = LongStream.of(
+                62_594, 69_729, 71_000_427, 71_001_524, 71_001_822, 71_023_151, 71_035_497, 71_039_286, 73_029_819);
         forEachCase(LongStream.concat(LongStream.range(0, SEED_COUNT / 5), rareSeeds), 1, testCase -> {
             for (Verdict verdict : checkWithoutHistory(testCase)) {
                 assertThat(verdict)
@@ -345,17 +347,20 @@ class EvaluatorPropertyTest {
         });
     }
 
-    /** In these networks, a conflict reaches the work limit unless a cached proof or support saves part of the search. */
+    /** Whatever the work limit is, some search reaches it unless a cached proof saves part of the work. A low one has many. */
     @Test
-    void leavesAConflictUndecidedDependingOnEarlierRequests() {
+    void leavesAClaimUndecidedDependingOnEarlierRequests() {
         LongAdder differenceCount = new LongAdder();
-        forEachCase(
-                LongStream.of(62_594, 69_729).map(seed -> seed - FIRST_SEED),
-                1,
-                testCase -> differenceCount.add(checkWithoutHistory(testCase).stream()
-                        .filter(verdict ->
-                                !verdict.reasons().equals(testCase.verdict().reasons()))
-                        .count()));
+        forEachCase(LongStream.range(0, 50), 1, testCase -> {
+            Set<Boolean> outcomes = Stream.of(testCase.scenario().getState(), rebuildState(testCase))
+                    .map(state -> createEvaluator(state, testCase)
+                            .withStepLimit(LOW_STEP_LIMIT)
+                            .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel()))
+                            .reasons()
+                            .isEmpty())
+                    .collect(Collectors.toSet());
+            differenceCount.add(outcomes.size() - 1L);
+        });
 
         KnownBugs.expectFailure(
                 "known bug 30", () -> assertThat(differenceCount.sum()).isZero());
@@ -363,6 +368,17 @@ class EvaluatorPropertyTest {
 
     /** Checks the command on a rebuilt state, and on a copy. */
     private static List<Verdict> checkWithoutHistory(Case testCase) {
+        return Stream.of(rebuildState(testCase), testCase.scenario().getState().copy())
+                .map(state -> createEvaluator(state, testCase)
+                        .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel())))
+                .toList();
+    }
+
+    private static CommandEvaluator createEvaluator(TopologyState state, Case testCase) {
+        return new CommandEvaluator(state, testCase.scenario().getModes(), ReadingAges.UNAVAILABLE);
+    }
+
+    private static TopologyState rebuildState(Case testCase) {
         TopologyState original = testCase.scenario().getState();
         TopologyState rebuilt = new TopologyState(testCase.getModel());
         for (int point = testCase.getModel().getPoints().size() - 1; point >= 0; point--) {
@@ -376,10 +392,7 @@ class EvaluatorPropertyTest {
             rebuilt.setHolds(section, original.getHolds(section));
             original.getPortableEarths(node).forEach(earth -> rebuilt.addPortableEarth(node, earth));
         });
-        return Stream.of(rebuilt, original.copy())
-                .map(state -> new CommandEvaluator(state, testCase.scenario().getModes(), ReadingAges.UNAVAILABLE)
-                        .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel())))
-                .toList();
+        return rebuilt;
     }
 
     /** Asserts the oracle's violations for a portable earth at {@code node}, and its conflict unless one is locked. */

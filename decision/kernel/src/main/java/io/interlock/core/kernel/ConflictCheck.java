@@ -222,7 +222,8 @@ final class ConflictCheck {
                 || ((groups & boundedGroups) == 0
                         && checker.prover().requestsWideRegions(claim)
                         && regions.excludesDevice(obligation.movement().device(), groups))
-                || checker.isProven(claim);
+                || checker.isProven(claim)
+                || (checker.prover().requestsPermitProof(claim) && stillPasses.getAsBoolean());
         return isSafe ? null : claim;
     }
 

@@ -42,6 +42,11 @@ public interface Prover {
         return false;
     }
 
+    /** Reports that {@code conflict} has no proof, and returns whether to ask again for the proof that its permit still passes. */
+    default boolean requestsPermitProof(Claim conflict) {
+        return false;
+    }
+
     /** Reports that the latest proof is invalid, and returns whether to ask for its claim again. */
     default boolean offersRetry() {
         return false;

@@ -188,6 +188,11 @@ public final class ProofCache {
         }
 
         @Override
+        public boolean requestsPermitProof(Claim conflict) {
+            return search.requestsPermitProof(conflict);
+        }
+
+        @Override
         public boolean offersRetry() {
             isRetry = !offered.steps().isEmpty();
             return isRetry;

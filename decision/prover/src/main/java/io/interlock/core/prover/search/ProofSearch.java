@@ -12,6 +12,7 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -64,6 +65,12 @@ public final class ProofSearch implements Prover {
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
     private boolean isRefused;
+
+    /** Whether the latest search for a proof that a permit still passes was skipped or shortened. */
+    private boolean isPermitSearchReduced;
+
+    /** The latest conflict for whose permit that search is neither skipped nor shortened. */
+    private @Nullable Claim undecidedConflict;
 
     /** The world in which the latest permit does not pass. The command usually endangers it in that world. */
     private Solution.@Nullable Witness lastViolation;
@@ -211,6 +218,16 @@ public final class ProofSearch implements Prover {
         return costlyRules.contains(conflict.rule());
     }
 
+    /** Another request may have left that proof in the cache, so without a search for it the verdict would depend on them. */
+    @Override
+    public boolean requestsPermitProof(Claim conflict) {
+        if (!isPermitSearchReduced || !hasReachedWorkLimit(conflict) || !canSearchConflicts()) {
+            return false;
+        }
+        undecidedConflict = conflict;
+        return true;
+    }
+
     /** After an undecided conflict, the search continues for a certain one. */
     @Override
     public boolean endsSearch(Claim conflict) {
@@ -344,19 +361,20 @@ public final class ProofSearch implements Prover {
         if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && provesPermitsInFull) {
             return solveFormula(claim.formula(), claim.facts());
         }
-        // Few permits in a silent station have a proof of their own.
-        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES
-                && Status.isSilent(claim.facts()
-                        .getStatus(requireNonNull(claim.permit()).command().device()))) {
-            return new Solution.Undecided();
+        long optionalSteps = SHORT_SEARCH_STEPS;
+        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES) {
+            optionalSteps = getPermitSearchSteps(claim);
+            isPermitSearchReduced = optionalSteps < SHORT_SEARCH_STEPS;
+            if (optionalSteps == 0) {
+                return new Solution.Undecided();
+            }
         }
-
-        long optionalSteps =
-                workspace.undecidedPermits.containsClaim(claim) ? OPTIONAL_SEARCH_STEPS : SHORT_SEARCH_STEPS;
+        // Until half of the steps are used, the limit of a conflict does not depend on the proofs that were cached for
+        // others.
         Budget budget = new Budget(
                 workspace,
                 claim.kind() == Claim.Kind.NO_CONFLICT
-                        ? Math.max(remainingConflictSteps / 4, stepLimit / 256)
+                        ? Math.clamp(remainingConflictSteps / 2, stepLimit / 256, stepLimit / 4)
                         : Math.min(remainingConflictSteps, optionalSteps));
         if (claim.kind() == Claim.Kind.NO_CONFLICT
                 && lastViolation != null
@@ -378,6 +396,20 @@ public final class ProofSearch implements Prover {
             workspace.undecidedPermits.addClaim(claim);
         }
         return solution;
+    }
+
+    private long getPermitSearchSteps(Claim stillPasses) {
+        OutstandingCommand permit = requireNonNull(stillPasses.permit());
+        if (undecidedConflict != null
+                && permit.equals(undecidedConflict.permit())
+                && stillPasses.rule() == undecidedConflict.rule()) {
+            return SHORT_SEARCH_STEPS;
+        }
+        // Few permits in a silent station have a proof of their own.
+        if (Status.isSilent(stillPasses.facts().getStatus(permit.command().device()))) {
+            return 0;
+        }
+        return workspace.undecidedPermits.containsClaim(stillPasses) ? OPTIONAL_SEARCH_STEPS : SHORT_SEARCH_STEPS;
     }
 
     private Solution solveWithin(Formula formula, Facts facts, Budget budget) {
