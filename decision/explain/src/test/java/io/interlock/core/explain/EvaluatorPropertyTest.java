@@ -333,8 +333,19 @@ class EvaluatorPropertyTest {
     void returnsTheSameVerdictFromAStateWithoutHistory() {
         // In the last seven networks, a cached proof precedes a claim that several worlds violate.
         // In 62,594 and 69,729, a cached proof or support saves part of the search for a costly conflict.
+        // 220,127 and 233,911 have synchronizing permits for breakers with and without a synchro-check.
         LongStream rareSeeds = LongStream.of(
-                62_594, 69_729, 71_000_427, 71_001_524, 71_001_822, 71_023_151, 71_035_497, 71_039_286, 73_029_819);
+                62_594,
+                69_729,
+                220_127,
+                233_911,
+                71_000_427,
+                71_001_524,
+                71_001_822,
+                71_023_151,
+                71_035_497,
+                71_039_286,
+                73_029_819);
         forEachCase(LongStream.concat(LongStream.range(0, SEED_COUNT / 5), rareSeeds), 1, testCase -> {
             for (Verdict verdict : checkWithoutHistory(testCase)) {
                 assertThat(verdict)

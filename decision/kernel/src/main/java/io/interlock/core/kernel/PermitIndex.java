@@ -115,7 +115,8 @@ final class PermitIndex {
         for (OutstandingCommand permit : state.getOutstanding(device)) {
             SwitchMovement movement = SwitchMovement.of(state.getModel(), permit.command());
             int type = (movement.kind().ordinal() << 8)
-                    | (permit.phase().ordinal() << 2)
+                    | (permit.phase().ordinal() << 3)
+                    | (movement.isSupervised() ? 4 : 0)
                     | (permit.command().synchronize() ? 2 : 0)
                     | (movement.isClose() ? 1 : 0);
             for (ExposureTable.Row row : rowsByPermitType.computeIfAbsent(
