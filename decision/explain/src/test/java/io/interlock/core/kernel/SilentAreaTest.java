@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.explain.Verdict;
@@ -19,9 +20,12 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofCodec;
 import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.SearchAttempt;
+import io.interlock.core.prover.search.SearchHints;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +87,23 @@ class SilentAreaTest {
         assertThat(verdict.approval()).isNotNull();
         assertThat(verdict.notes())
                 .anyMatch(note -> Verdict.isUndecidedRuleNote(note) && note.contains("LOAD_INTERRUPTION"));
+    }
+
+    /** The checks share the steps of one last attempt, so that the search of the last one is shortened. */
+    @Test
+    void refusesAnOpeningWhoseSearchATimeoutShortens() {
+        Scenario scenario = createScenarioWithTwoPermits().setReading("SENSOR", Reading.STALE);
+
+        List<Verdict> verdicts = SearchAttempt.withHints(new SearchHints(), true)
+                .runCheck(
+                        scenario.getState().getWorkspace(),
+                        () -> Stream.generate(() -> scenario.checkCommand(openDevice("FEED")))
+                                .limit(100)
+                                .toList());
+
+        assertThat(verdicts).allMatch(verdict -> verdict.approval() == null);
+        assertThat(verdicts.getFirst().reasons()).noneMatch(Reason::undecided);
+        assertUndecidedLoadInterruption(verdicts.getLast());
     }
 
     @Test

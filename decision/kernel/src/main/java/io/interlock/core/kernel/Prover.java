@@ -22,6 +22,11 @@ public interface Prover {
         return false;
     }
 
+    /** Returns whether a timeout, not its own work limit, ended that search. The plain bounds must then refute the rule to lift it. */
+    default boolean wasInterrupted(Claim claim) {
+        return false;
+    }
+
     /** Returns an authorization of the command by any kernel, or null. Its proofs whose reads are unchanged are not requested. */
     default @Nullable Authorization findEarlierAuthorization() {
         return null;

@@ -90,7 +90,8 @@ record RuleCheck(
 
     /**
      * Removes from {@code violations}, none of which may be LOCKED, each opening rule that the prover left undecided, if the
-     * plain bounds refute it, or if they leave it open and an unknown reading is involved. Returns its value on the bounds.
+     * plain bounds refute it, or if they leave it open, an unknown reading is involved and no timeout shortened the search.
+     * Returns its value on the bounds.
      */
     Map<ReasonCode, Truth> removeUndecidedOpeningRules(List<Claim> violations) {
         Map<ReasonCode, Truth> valueByRule = new EnumMap<>(ReasonCode.class);
@@ -99,7 +100,9 @@ record RuleCheck(
                 PlainBounds bounds = new PlainBounds(new WorldSet(claim.facts()), checker.traversal());
                 if (bounds.provesFormula(not(claim.formula()))) {
                     valueByRule.put(claim.rule(), Truth.FALSE);
-                } else if (!isViolatedForUniformPositions(claim) && bounds.involvesUnknownReading(claim.formula())) {
+                } else if (!checker.prover().wasInterrupted(claim)
+                        && !isViolatedForUniformPositions(claim)
+                        && bounds.involvesUnknownReading(claim.formula())) {
                     valueByRule.put(claim.rule(), Truth.UNCERTAIN);
                 }
             }

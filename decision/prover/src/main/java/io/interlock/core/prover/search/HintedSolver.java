@@ -51,7 +51,7 @@ final class HintedSolver implements FormulaSolver {
         }
         Workspace workspace = budget.getWorkspace();
         if (workspace.isSolverExhausted()) {
-            return new Solution.Undecided();
+            return new Solution.Undecided(true);
         }
         Facts facts = bounds.getWorlds().getFacts();
         SearchHints.Key key = SearchHints.Key.of(formula, facts);
@@ -67,10 +67,11 @@ final class HintedSolver implements FormulaSolver {
         remainingSteps -= allowance.getUsedSteps();
         if (!isShortened || !(solution instanceof Solution.Undecided)) {
             hints.putHint(occurrence, new SearchHints.Hint(solution, budget.getStepLimit()));
+            return solution;
         } else if (!acceptsUndecided) {
             throw new MissingHintException();
         }
-        return solution;
+        return new Solution.Undecided(true);
     }
 
     @Override

@@ -169,6 +169,11 @@ public final class ProofCache {
         }
 
         @Override
+        public boolean wasInterrupted(Claim claim) {
+            return search.wasInterrupted(claim);
+        }
+
+        @Override
         public long getCheckStepLimit() {
             return offered.stepLimit();
         }

@@ -258,6 +258,11 @@ public final class ProofSearch implements Prover {
         return solutions.get(claim) instanceof Solution.Undecided;
     }
 
+    @Override
+    public boolean wasInterrupted(Claim claim) {
+        return solutions.get(claim) instanceof Solution.Undecided undecided && undecided.isInterrupted();
+    }
+
     /** Returns the proofs of the command's own rules. */
     public Map<ReasonCode, List<Step>> getCommandProofs() {
         return commandProofs;
@@ -324,7 +329,7 @@ public final class ProofSearch implements Prover {
             result = solveSelection(
                     claim.formula(), claim.facts(), new Step.UnknownValues(new IntOpenHashSet(safe.activePoints())));
         }
-        return result instanceof Solution.Proof ? result : new Solution.Undecided();
+        return result instanceof Solution.Witness ? new Solution.Undecided() : result;
     }
 
     /** A device that reads CLOSED with a permit to close stays closed, although a witness may leave it open. */

@@ -18,6 +18,10 @@ public sealed interface Solution {
      */
     record Witness(IntList activePoints, List<Formula.Literal> literals, IntList elements) implements Solution {}
 
-    /** The search reached its work limit. */
-    record Undecided() implements Solution {}
+    /** The search reached its work limit or, if {@code isInterrupted}, the lower one of a request's last attempt. */
+    record Undecided(boolean isInterrupted) implements Solution {
+        public Undecided() {
+            this(false);
+        }
+    }
 }
