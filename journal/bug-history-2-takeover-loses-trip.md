@@ -44,6 +44,27 @@ Another one-off simulation ran 100 seeds of overlapping faults, without those th
 
 The station link missed 2 in each, which we did not trace.
 
-**Still open.** The duplicates, which arise when leaders change repeatedly while the gateways' reports lag differently. Only a log of how far each gateway's movements are recorded would end them, and
-that was not attempted. A trip is still lost, and releases end, if a second leader fails before the takeover.
-`StreamMergerTest.recordsATripOnceIfTheStandbyReportsItOnlyToTheNextLeader` is expected to fail.
+## Logged cursors
+
+A new leader could not tell whether the standby's trip was one that the log already had. It recorded it at a takeover, which duplicated it, and did not have the
+gateway keep it, which lost it at a second leader change.
+
+The entry that logs or matches a movement now carries a `MovementCursor` for each gateway: the sequence number up to which the log has that stream's movements of the switch,
+and how many logged ones it has yet to show. The next leader continues the count from there.
+
+A one-off simulation ran 200 seeds with 4 trips and recloses at each station. Each trip met two leader kills and one gateway's pause, partition or slow uplink. Each station had 1,600 movements.
+
+| Station | Duplicated before | Missing before | Duplicated or missing after |
+| --- | --- | --- | --- |
+| Both gateways poll | 12 | 0 | 0 |
+| Single active connection, with [its own fix](bug-lead-unconfirmed-trip-at-takeover.md) | 0 | 2 | 0 |
+| Station link | 0 | 0 | 0 |
+
+**Cost.** Level 4 adds `Telemetry.movementCursors`, and stores up to one cursor for each gateway and moved IEC 104 switch. The standby's report of a movement can need
+an entry of its own. Its effect on speed was not measured.
+
+**Tests.** Four tests of `StreamMergerTest` failed before: `recordsATripOnceIfTheStandbyReportsItOnlyToTheNextLeader`, `recordsATripOnceIfTheStandbySendsItToTwoLeaders`,
+`recordsATripOfTheStandbyAfterTwoLeaderChanges` and `recordsOnlyTheSecondOfTwoTripsThatTheStandbyReportsToTheNextLeader`.
+
+**Limits.** A gateway has no cursor before its first report of a connection, and a cursor does not say which movements an RTU will repeat in a backlog. A leader change
+in those cases still prefers a duplicate to a loss.

@@ -4,13 +4,15 @@ import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.PointChange;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
+import io.interlock.core.state.log.SkippedRange;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +23,8 @@ final class BridgedGap {
     private final AppliedStation station;
     private final long epoch;
     private final long endSequence;
-    private final Map<String, Position> initialPositions = new HashMap<>();
-    private final Set<String> departedSwitches = new HashSet<>();
+    private final Map<String, Position> initialPositions = new TreeMap<>();
+    private final Set<String> departedSwitches = new TreeSet<>();
     private long sequence;
 
     /** Call it before {@code bridge}, which has the snapshot, is applied. */
@@ -37,12 +39,36 @@ final class BridgedGap {
         }
     }
 
-    /** Returns a report of the movements in {@code report} that the log lacks, which the caller must log; or null. */
+    BridgedGap(InterlockState state, SkippedRange range) {
+        station = new AppliedStation(state, range.station());
+        epoch = range.epoch();
+        sequence = range.sequence();
+        endSequence = range.endSequence();
+        initialPositions.putAll(range.initialPositions());
+        departedSwitches.addAll(range.departedSwitches());
+    }
+
+    SkippedRange createRange() {
+        return new SkippedRange(
+                station.station(),
+                epoch,
+                sequence,
+                endSequence,
+                Collections.unmodifiableMap(new TreeMap<>(initialPositions)),
+                List.copyOf(departedSwitches));
+    }
+
+    /** Returns true if {@code report} has a part of the range that no earlier report had. */
+    boolean isAdvancedBy(StationReport report) {
+        return report.epoch() == epoch
+                && report.fromSequence() < endSequence
+                && sequence < Math.min(report.toSequence(), endSequence);
+    }
+
+    /** Returns a report of the movements in {@code report} that the log lacks, which the caller must log; or null. It requires {@link #isAdvancedBy}. */
     @Nullable
     StationReport drainSkippedChanges(StationReport report) {
-        if (report.epoch() != epoch || report.fromSequence() >= endSequence) {
-            return null;
-        }
+
         Map<String, List<Position>> positionsBySwitch = new LinkedHashMap<>();
         for (PointChange change : report.changes()) {
             Position position = change.value().findPosition();

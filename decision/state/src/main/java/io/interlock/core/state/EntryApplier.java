@@ -121,6 +121,7 @@ final class EntryApplier {
 
     private void applyTelemetry(EntryContent.Telemetry telemetry) {
         state.getTables().applyTelemetry(telemetry, transaction);
+        state.getSupervision().getStreamCursors().applyTelemetry(telemetry);
         telemetry
                 .stationsWithGap()
                 .forEach(station -> OpenSwitches.endReleases(state.getSupervision(), state.getModel(), station));

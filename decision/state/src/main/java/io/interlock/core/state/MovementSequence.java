@@ -1,12 +1,16 @@
 package io.interlock.core.state;
 
 import io.interlock.core.model.Position;
+import io.interlock.core.state.log.MovementCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The union of the movements of one switch that its gateways have reported in this term. Positions alternate, so a count
@@ -41,6 +45,20 @@ final class MovementSequence {
         long repeatedCount;
 
         long restartMs = Long.MIN_VALUE;
+
+        /** The cursor that an earlier leader logged. With it, {@link #reportedCount} can be negative. */
+        @Nullable
+        MovementCursor inherited;
+
+        /** By count, the sequence number of the change that showed an unlogged movement. */
+        final NavigableMap<Long, Long> sequencesByCount = new TreeMap<>();
+
+        /** The sequence number of the last change that showed a movement. */
+        long lastSequence;
+
+        /** The epoch of the sequence numbers, or null if it is unknown. */
+        @Nullable
+        Long epoch;
     }
 
     /** {@code initialMovementMs} is when the switch reached {@code initialPosition}, or {@link Long#MIN_VALUE}. */
@@ -49,9 +67,51 @@ final class MovementSequence {
         this.initialMovementMs = initialMovementMs;
     }
 
+    /** Continues the cursor that an earlier leader logged for {@code stream}. Call it before any position is added. */
+    void inheritCursor(PrivateStream stream, MovementCursor inherited) {
+        Cursor cursor = getCursor(stream);
+        cursor.inherited = inherited;
+        cursor.reportedCount = -inherited.unreportedCount();
+        cursor.epoch = inherited.epoch();
+        cursor.lastSequence = inherited.sequence();
+    }
+
+    /** Returns the cursor of {@code stream} for the next leader, or null if its reports may still repeat an unknown number of movements. */
+    @Nullable
+    MovementCursor createCursor(PrivateStream stream, String station, String device) {
+        Cursor cursor = getCursor(stream);
+        if (cursor.epoch == null || mayPrecedeTerm(stream)) {
+            return null;
+        }
+        cursor.sequencesByCount.headMap(loggedCount, true).clear();
+        Map.Entry<Long, Long> firstUnlogged = cursor.sequencesByCount.firstEntry();
+        return new MovementCursor(
+                station,
+                device,
+                stream.getGateway(),
+                cursor.epoch,
+                firstUnlogged == null ? cursor.lastSequence : firstUnlogged.getValue() - 1,
+                Math.max(0, loggedCount - getReportedCount(stream)));
+    }
+
+    /** Returns true if an earlier leader has matched the change {@code sequence} of {@code stream} with the log. */
+    boolean isLoggedChange(PrivateStream stream, long sequence) {
+        MovementCursor inherited = findInheritedCursor(stream);
+        return inherited != null && sequence <= inherited.sequence();
+    }
+
+    /** Records that the movements which {@code stream} has shown since the last call belong to its change {@code sequence}. */
+    void recordSequence(PrivateStream stream, long sequence) {
+        Cursor cursor = getCursor(stream);
+        cursor.lastSequence = sequence;
+        if (cursor.reportedCount > loggedCount && cursor.sequencesByCount.size() < MAX_ARRIVAL_TIME_COUNT) {
+            cursor.sequencesByCount.putIfAbsent(cursor.reportedCount, sequence);
+        }
+    }
+
     /** Records that {@code stream} shows {@code position}, and returns false if the log already has that movement. */
     boolean addPosition(PrivateStream stream, Position position, long logTimeMs) {
-        boolean mayPrecedeTerm = !stream.continuesPreviousTerm() && initialMovementMs > stream.getCompleteUntilMs();
+        boolean mayPrecedeTerm = mayPrecedeTerm(stream);
         if (mayPrecedeTerm && !stream.wasLinkedAtTermStart() && isInitialMovementRecent(logTimeMs)) {
             return true;
         }
@@ -154,12 +214,34 @@ final class MovementSequence {
 
     private boolean advanceCursor(PrivateStream stream, Position position, boolean isDoubtful, long logTimeMs) {
         Cursor cursor = getCursor(stream);
-        cursor.reportedCount = Math.max(cursor.reportedCount, countMovementsBefore(stream.getCompleteUntilMs()));
+        cursor.reportedCount = getReportedCount(stream);
         if (getPosition(cursor.reportedCount) != position && ++cursor.reportedCount > count) {
             appendMovement(logTimeMs);
             doubtfulCount = isDoubtful ? count : doubtfulCount;
         }
         return cursor.reportedCount > loggedCount;
+    }
+
+    /** Returns true if {@code stream} may repeat movements of earlier terms, and no cursor says how many. */
+    private boolean mayPrecedeTerm(PrivateStream stream) {
+        return !stream.continuesPreviousTerm()
+                && initialMovementMs > stream.getCompleteUntilMs()
+                && findInheritedCursor(stream) == null;
+    }
+
+    private @Nullable MovementCursor findInheritedCursor(PrivateStream stream) {
+        MovementCursor inherited = getCursor(stream).inherited;
+        return inherited != null && stream.continuesCursor(inherited) ? inherited : null;
+    }
+
+    /** Includes the movements that {@code stream} has missed. */
+    private long getReportedCount(PrivateStream stream) {
+        long reportedCount = getCursor(stream).reportedCount;
+        boolean mayRepeatEarlierTerm =
+                findInheritedCursor(stream) != null && initialMovementMs >= stream.getCompleteUntilMs();
+        return mayRepeatEarlierTerm
+                ? reportedCount
+                : Math.max(reportedCount, countMovementsBefore(stream.getCompleteUntilMs()));
     }
 
     private void appendMovement(long logTimeMs) {
@@ -183,7 +265,13 @@ final class MovementSequence {
     }
 
     private Cursor getCursor(PrivateStream stream) {
-        return cursors.computeIfAbsent(stream, absent -> new Cursor());
+        Cursor cursor = cursors.computeIfAbsent(stream, absent -> new Cursor());
+        if (stream.getEpoch() != null && !stream.getEpoch().equals(cursor.epoch)) {
+            cursor.epoch = stream.getEpoch();
+            cursor.lastSequence = 0;
+            cursor.sequencesByCount.clear();
+        }
+        return cursor;
     }
 
     private Position getPosition(long movementCount) {

@@ -1,6 +1,7 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.state.log.MovementCursor;
 import io.interlock.core.state.table.StationStream;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,21 @@ final class PrivateStream {
             completeUntilMs = recentWatermarksMs.dequeueLong();
         }
         isRestarting = false;
+    }
+
+    String getGateway() {
+        return gateway;
+    }
+
+    /** Returns null before the gateway's first report of this term. */
+    @Nullable
+    Long getEpoch() {
+        return epoch;
+    }
+
+    /** Returns true unless this leader has seen that {@code cursor} of an earlier term belongs to another stream. */
+    boolean continuesCursor(MovementCursor cursor) {
+        return !hasRestarted() && (epoch == null || epoch == cursor.epoch());
     }
 
     long getSequence() {

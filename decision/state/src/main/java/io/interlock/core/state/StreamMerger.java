@@ -8,13 +8,17 @@ import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
+import io.interlock.core.state.log.MovementCursor;
 import io.interlock.core.state.table.StationStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +30,19 @@ final class StreamMerger {
     private final AppliedStation station;
     private final TermStart termStart;
     private final StationStream previousTermStream;
-    private final Map<String, PrivateStream> streamsByGateway = new HashMap<>();
+    private final Map<String, PrivateStream> streamsByGateway = new TreeMap<>();
     private final Map<String, MovementSequence> movementsBySwitch = new HashMap<>();
     private final Map<String, MovementSequence> unloggedMovementsBySwitch = new LinkedHashMap<>();
     private final Map<String, Long> loggedChangeTimesMs = new HashMap<>();
+
+    /** By switch and gateway, the cursors that the log has. */
+    private final Map<String, Map<String, MovementCursor>> loggedCursors = new HashMap<>();
+
+    /** The switches whose cursors may have changed since {@link #drainCursors}. */
+    private final Set<String> changedSwitches = new LinkedHashSet<>();
+
+    /** By gateway, the switches with logged movements that it has not reported. Its watermark ends the wait for them. */
+    private final Map<String, Set<String>> laggingSwitchesByGateway = new HashMap<>();
 
     /** By point, the arrival of an event that only the standby has reported. */
     private final Map<String, Long> unloggedChangeTimesMs = new LinkedHashMap<>();
@@ -42,6 +55,14 @@ final class StreamMerger {
         this.station = new AppliedStation(state, stationId);
         this.termStart = termStart;
         previousTermStream = station.getAppliedStream();
+        state.getSupervision().getStreamCursors().getCursors(stationId).forEach(this::recordLoggedCursor);
+        for (String device : loggedCursors.keySet()) {
+            Position known = station.findKnownPosition(device);
+            if (known != null
+                    && laggingSwitchesByGateway.values().stream().anyMatch(switches -> switches.contains(device))) {
+                createMovements(device, known);
+            }
+        }
     }
 
     void addStandbyReport(String gateway, StationReport report, long logTimeMs) {
@@ -70,7 +91,7 @@ final class StreamMerger {
             boolean isBacklog = change.backlogPosition() != null;
             Position passed = isBacklog ? change.backlogPosition() : change.passedPosition();
             boolean isUnlogged = false;
-            if (change.sequence() > stream.getSequence()) {
+            if (change.sequence() > stream.getSequence() && !isLoggedChange(stream, change)) {
                 isUnlogged = addPosition(stream, change.point(), passed, isBacklog, logTimeMs);
                 MovementSequence movements = movementsBySwitch.get(change.point());
                 if (isUnlogged && movements != null) {
@@ -81,9 +102,13 @@ final class StreamMerger {
                     stream.markCloseDiscarded(logTimeMs);
                 }
                 addPosition(stream, change.point(), change.value().findPosition(), false, logTimeMs);
+                if (passed != null || change.value().findPosition() != null) {
+                    recordSequence(stream, change);
+                }
             }
             changes.add(new PointChange(change.sequence(), change.point(), change.value(), isUnlogged ? passed : null));
         }
+        changedSwitches.addAll(laggingSwitchesByGateway.getOrDefault(gateway, Set.of()));
         Watermark watermark = report.watermark();
         stream.finishReport(
                 report.toSequence(),
@@ -156,6 +181,7 @@ final class StreamMerger {
         unloggedMovementsBySwitch.forEach((device, movements) -> {
             List<Position> positions = movements.drainPassedPositions(
                     stream, station.getReported(device).isUnknown());
+            changedSwitches.add(device);
             if (!positions.isEmpty()) {
                 positionsByPoint.put(device, positions);
             }
@@ -163,6 +189,56 @@ final class StreamMerger {
         unloggedMovementsBySwitch.values().removeIf(movements -> !movements.hasUnloggedMovement());
         unloggedChangeTimesMs.keySet().removeAll(positionsByPoint.keySet());
         return station.createReport(positionsByPoint);
+    }
+
+    /** Adds the changed cursors to {@code cursors}. The caller must log them with the report that changed them. */
+    void drainCursors(List<MovementCursor> cursors) {
+        for (String device : changedSwitches) {
+            MovementSequence movements = movementsBySwitch.get(device);
+            if (movements == null || station.findPoint(device) == IdIndex.ABSENT) {
+                continue;
+            }
+            for (PrivateStream stream : streamsByGateway.values()) {
+                MovementCursor cursor = movements.createCursor(stream, station.station(), device);
+                if (cursor != null && recordLoggedCursor(cursor)) {
+                    cursors.add(cursor);
+                }
+            }
+        }
+        changedSwitches.clear();
+    }
+
+    /** Returns false if the log already has {@code cursor}. */
+    private boolean recordLoggedCursor(MovementCursor cursor) {
+        Set<String> laggingSwitches =
+                laggingSwitchesByGateway.computeIfAbsent(cursor.gateway(), absent -> new TreeSet<>());
+        if (cursor.unreportedCount() > 0) {
+            laggingSwitches.add(cursor.device());
+        } else {
+            laggingSwitches.remove(cursor.device());
+        }
+        return !cursor.equals(loggedCursors
+                .computeIfAbsent(cursor.device(), absent -> new HashMap<>())
+                .put(cursor.gateway(), cursor));
+    }
+
+    private boolean isLoggedChange(PrivateStream stream, PointChange change) {
+        if (!movementsBySwitch.containsKey(change.point()) && loggedCursors.containsKey(change.point())) {
+            Position known = station.findKnownPosition(change.point());
+            if (known != null) {
+                createMovements(change.point(), known);
+            }
+        }
+        MovementSequence movements = movementsBySwitch.get(change.point());
+        return movements != null && movements.isLoggedChange(stream, change.sequence());
+    }
+
+    private void recordSequence(PrivateStream stream, PointChange change) {
+        MovementSequence movements = movementsBySwitch.get(change.point());
+        if (movements != null) {
+            movements.recordSequence(stream, change.sequence());
+            changedSwitches.add(change.point());
+        }
     }
 
     /** Returns true if {@code position} may be a movement that the log lacks. */
@@ -189,6 +265,7 @@ final class StreamMerger {
         MovementSequence movements = movementsBySwitch.get(device);
         if (position != null && movements != null) {
             movements.markLogged(stream, position, logTimeMs);
+            changedSwitches.add(device);
         }
     }
 
@@ -196,6 +273,9 @@ final class StreamMerger {
         Movement last = state.findLastMovement(station.findPoint(device));
         MovementSequence movements =
                 new MovementSequence(known, last == null ? Long.MIN_VALUE : last.logTimeMs() + termStart.unprovenMs());
+        loggedCursors
+                .getOrDefault(device, Map.of())
+                .forEach((gateway, cursor) -> movements.inheritCursor(getStream(gateway), cursor));
         movementsBySwitch.put(device, movements);
         return movements;
     }

@@ -9,6 +9,9 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.MovementCursor;
+import io.interlock.core.state.log.SkippedRange;
+import io.interlock.core.state.supervision.StreamCursorTable;
 import io.interlock.core.state.table.CommandProgress;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.StationStream.Coverage;
@@ -49,6 +52,8 @@ final class TelemetryFilter {
     private final BitSet acceptedStations = new BitSet();
     private final List<String> stationsWithGap = new ArrayList<>();
     private final List<CommandReport> standbyCommands = new ArrayList<>();
+    private final List<MovementCursor> movementCursors = new ArrayList<>();
+    private final List<SkippedRange> skippedRanges = new ArrayList<>();
     private Set<String> followedStations = Set.of();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
@@ -76,7 +81,9 @@ final class TelemetryFilter {
         followedStations = batch.followedStations();
         for (StationReport report : batch.standbyReports()) {
             if (stationIds.findIndex(report.station()) != IdIndex.ABSENT && trimmer.isWellFormed(report)) {
-                progress.getMerger(report.station()).addStandbyReport(gateway, report, logTimeMs);
+                StreamMerger merger = progress.getMerger(report.station());
+                merger.addStandbyReport(gateway, report, logTimeMs);
+                merger.drainCursors(movementCursors);
                 progress.addUnloggedReport(gateway, report);
                 report.commands().forEach(command -> addStandbyCommand(report, command));
             }
@@ -164,6 +171,7 @@ final class TelemetryFilter {
         } else {
             progress.addUnloggedReport(gateway, report);
         }
+        merger.drainCursors(movementCursors);
     }
 
     /** Adds a report of the station link, whose stream either gateway can continue. */
@@ -192,7 +200,7 @@ final class TelemetryFilter {
             deferredSnapshots.remove(report.station());
             if (hasGap) {
                 stationsWithGap.add(report.station());
-                progress.addBridgedGap(report);
+                skippedRanges.add(progress.addBridgedGap(report));
             }
         }
     }
@@ -205,13 +213,18 @@ final class TelemetryFilter {
     private void emitSkippedChanges() {
         for (StationReport report : sharedReportsWithChanges) {
             BridgedGap gap = progress.findBridgedGap(report.station());
-            StationReport skipped = gap == null ? null : gap.drainSkippedChanges(report);
+            if (gap == null || !gap.isAdvancedBy(report)) {
+                continue;
+            }
+            StationReport skipped = gap.drainSkippedChanges(report);
+            skippedRanges.add(gap.createRange());
             if (skipped != null) {
                 acceptedReports.add(skipped);
             }
         }
         for (StreamMerger merger : updatedMergers) {
             StationReport skipped = merger.drainSkippedChanges(gateway);
+            merger.drainCursors(movementCursors);
             if (skipped != null) {
                 acceptedReports.add(skipped);
             }
@@ -323,7 +336,16 @@ final class TelemetryFilter {
     }
 
     private void emitEntry(List<String> linksUp, List<String> linksDown) {
-        if (!acceptedReports.isEmpty() || !linksUp.isEmpty() || !linksDown.isEmpty() || !standbyCommands.isEmpty()) {
+        if (state.getFormatLevel() < StreamCursorTable.FORMAT_LEVEL) {
+            movementCursors.clear();
+            skippedRanges.clear();
+        }
+        if (!acceptedReports.isEmpty()
+                || !movementCursors.isEmpty()
+                || !skippedRanges.isEmpty()
+                || !linksUp.isEmpty()
+                || !linksDown.isEmpty()
+                || !standbyCommands.isEmpty()) {
             sink.accept(new EntryContent.Telemetry(
                     gateway,
                     List.copyOf(acceptedReports),
@@ -331,7 +353,11 @@ final class TelemetryFilter {
                     linksDown,
                     listActivatedStations(),
                     List.copyOf(stationsWithGap),
-                    List.copyOf(standbyCommands)));
+                    List.copyOf(standbyCommands),
+                    List.copyOf(movementCursors),
+                    List.copyOf(skippedRanges)));
+            movementCursors.clear();
+            skippedRanges.clear();
             standbyCommands.clear();
             stationsWithGap.clear();
             acceptedReports.clear();

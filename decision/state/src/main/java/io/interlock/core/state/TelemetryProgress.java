@@ -1,6 +1,8 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.state.log.SkippedRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,12 +23,21 @@ final class TelemetryProgress {
     private final Map<String, BridgedGap> gapsByStation = new HashMap<>();
     private final Map<String, Set<StreamMerger>> unloggedMergersByGateway = new HashMap<>();
 
+    /** At the start of the term. Only a snapshot clears such a device. */
+    private final List<String> stationsWithPendingDevices;
+
     /** The model and the settings under which the deferred snapshots were classified. */
     private List<?> catalogKey = List.of();
 
     TelemetryProgress(InterlockState state, StreamMerger.TermStart termStart) {
         this.state = state;
         this.termStart = termStart;
+        stationsWithPendingDevices = state.isBootstrapped()
+                ? state.getStationLinks().stream()
+                        .filter(link -> !link.pendingDevices().isEmpty())
+                        .map(StationLink::station)
+                        .toList()
+                : List.of();
     }
 
     /** {@code station} must be in the model. */
@@ -63,17 +74,22 @@ final class TelemetryProgress {
     }
 
     /** Call it before {@code bridge} is applied. It replaces the station's previous gap. */
-    void addBridgedGap(StationReport bridge) {
-        gapsByStation.put(bridge.station(), new BridgedGap(state, bridge));
+    SkippedRange addBridgedGap(StationReport bridge) {
+        BridgedGap gap = new BridgedGap(state, bridge);
+        gapsByStation.put(bridge.station(), gap);
+        return gap.createRange();
     }
 
     @Nullable
     BridgedGap findBridgedGap(String station) {
-        return gapsByStation.get(station);
+        return gapsByStation.computeIfAbsent(station, absent -> {
+            SkippedRange range = state.getSupervision().getStreamCursors().findRange(station);
+            return range == null ? null : new BridgedGap(state, range);
+        });
     }
 
-    /** Returns the mutable set of the stations whose last snapshot from {@code gateway} was dropped. */
+    /** Returns the mutable set of the stations whose last snapshot from {@code gateway} was dropped, or may have been by an earlier leader. */
     Set<String> getDueSnapshots(String gateway) {
-        return dueSnapshotsByGateway.computeIfAbsent(gateway, absent -> new HashSet<>());
+        return dueSnapshotsByGateway.computeIfAbsent(gateway, absent -> new HashSet<>(stationsWithPendingDevices));
     }
 }

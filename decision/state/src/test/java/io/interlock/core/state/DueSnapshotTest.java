@@ -58,6 +58,23 @@ class DueSnapshotTest {
     }
 
     @Test
+    void requestsASnapshotOfAStationWithAPendingDeviceFromANewLeader() {
+        interlock.sendReports("g2", interlock.createSnapshotReport("A", "tie1"));
+        assertThat(interlock.getReading("tie1")).isEqualTo(Reading.COMMAND_PENDING);
+        interlock.startTerm(0);
+
+        assertThat(interlock
+                        .sendReports("g1", interlock.createChangeReport("a.Q9"))
+                        .snapshotRequests())
+                .containsExactly("A");
+        interlock.sendReports("g1", interlock.createSnapshotReport("A", "tie1"));
+        assertThat(interlock
+                        .sendReports("g1", interlock.createChangeReport("a.Q9"))
+                        .snapshotRequests())
+                .isEmpty();
+    }
+
+    @Test
     void leavesNoChangeOfThePointListToTheOtherGateway() {
         interlock.createChangeReport("extension", PointValue.OPEN);
         var snapshot = new StationReport.Snapshot(

@@ -10,6 +10,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Action;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The link from station A to g1 has returned after a gap, which the slower g2 may cover. */
@@ -27,6 +28,22 @@ class SharedStreamGapTest {
         assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
         assertThat(interlock.getState().findAlarm(AlarmCode.REPEATED_TRIP, "A")).isNull();
         assertThat(interlock.getReading("feeder")).isEqualTo(Reading.CLOSED);
+    }
+
+    @Test
+    void recordsASkippedTripOnceAcrossLeaderChanges() {
+        StationReport opening = interlock.createChangeReport("feeder", OPEN);
+        StationReport closing = interlock.createChangeReport("feeder", CLOSED);
+        interlock.advanceSilently(3_000);
+        interlock.sendReports("g1", interlock.createSnapshotReport("A"));
+        for (StationReport report : List.of(opening, closing, opening, closing)) {
+            interlock.reloadFollower();
+            interlock.startTerm(0);
+            interlock.sendReports("g2", report);
+        }
+
+        assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
+        assertThat(interlock.getState().findAlarm(AlarmCode.REPEATED_TRIP, "A")).isNull();
     }
 
     @Test

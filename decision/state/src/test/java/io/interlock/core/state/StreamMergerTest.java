@@ -311,8 +311,50 @@ class StreamMergerTest {
         interlock.startTerm(0);
         second.addReclosedTrip(false).sendChanges();
         second.takeOver();
-        List<Action> movements = listMovements();
-        KnownBugs.expectFailure("history-2", () -> assertThat(movements).hasSize(2));
+        assertThat(listMovements()).hasSize(2);
+    }
+
+    @Test
+    void recordsATripOnceIfTheStandbySendsItToTwoLeaders() {
+        first.addReclosedTrip(false).sendChanges();
+        List<PointChange> sent = List.copyOf(second.addReclosedTrip(false).changes);
+        second.sendChanges();
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+        second.changes.addAll(sent);
+        second.sendChanges();
+        second.takeOver();
+        assertThat(listMovements()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsATripOfTheStandbyAfterTwoLeaderChanges(boolean hasStandbyMissedFirstTrip) {
+        first.addReclosedTrip(false).sendChanges();
+        if (!hasStandbyMissedFirstTrip) {
+            second.addReclosedTrip(false).sendChanges();
+        }
+        pollStation(3_000, first, second);
+        interlock.startTerm(0);
+        List<PointChange> sent = List.copyOf(second.addReclosedTrip(false).changes);
+        second.sendChanges();
+        interlock.startTerm(0);
+        if (second.unloggedDevices.contains("B1")) {
+            second.changes.addAll(sent);
+        }
+        second.sendChanges();
+        second.takeOver();
+        assertThat(listMovements()).hasSize(4);
+    }
+
+    @Test
+    void recordsOnlyTheSecondOfTwoTripsThatTheStandbyReportsToTheNextLeader() {
+        first.addReclosedTrip(false).sendChanges();
+        interlock.startTerm(0);
+        interlock.startTerm(0);
+        second.addReclosedTrip(false).addReclosedTrip(false).sendChanges();
+        second.takeOver();
+        assertThat(listMovements()).hasSize(4);
     }
 
     /** Without time tags, the gateway marks the events as a backlog. */

@@ -92,6 +92,8 @@ public sealed interface EntryContent {
      * @param activatedStations the IEC 104 stations whose active gateway it becomes
      * @param stationsWithGap the stations of which both gateways may have missed changes, so that their releases end
      * @param standbyCommands the results of commands whose IEC 104 connection the leader no longer follows
+     * @param movementCursors each replaces the one of the same device and gateway
+     * @param skippedRanges each replaces that of its station
      */
     record Telemetry(
             String gateway,
@@ -100,7 +102,9 @@ public sealed interface EntryContent {
             List<String> linksDown,
             @SinceLevel(value = 2, omittable = true) List<String> activatedStations,
             @SinceLevel(value = 4, omittable = true) List<String> stationsWithGap,
-            @SinceLevel(value = 4, omittable = true) List<StationReport.CommandReport> standbyCommands)
+            @SinceLevel(value = 4, omittable = true) List<StationReport.CommandReport> standbyCommands,
+            @SinceLevel(value = 4, omittable = true) List<MovementCursor> movementCursors,
+            @SinceLevel(value = 4, omittable = true) List<SkippedRange> skippedRanges)
             implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */

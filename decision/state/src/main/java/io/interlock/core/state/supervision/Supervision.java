@@ -17,6 +17,8 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.MovementCursor;
+import io.interlock.core.state.log.SkippedRange;
 import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
@@ -47,6 +49,7 @@ public final class Supervision {
     PointHistoryTable points;
     long movementRateLimitMs;
     private final AlarmTable alarms;
+    private final StreamCursorTable streamCursors;
     private final CopyOnWriteMap<String, StationFindings> findings;
     private final CopyOnWriteMap<String, RelayCursor> relayCursors;
     private @Nullable Set<String> cachedProxyUsers;
@@ -63,7 +66,9 @@ public final class Supervision {
             List<AwaitedCommand> commands,
             List<StationFindings> findings,
             PilotTable.Snapshot pilot,
-            @SinceLevel(value = 4, omittable = true) List<RelayCursor> relayCursors) {
+            @SinceLevel(value = 4, omittable = true) List<RelayCursor> relayCursors,
+            @SinceLevel(value = 4, omittable = true) List<MovementCursor> movementCursors,
+            @SinceLevel(value = 4, omittable = true) List<SkippedRange> skippedRanges) {
         public static final Snapshot EMPTY = new Snapshot(
                 List.of(),
                 List.of(),
@@ -72,6 +77,8 @@ public final class Supervision {
                 List.of(),
                 List.of(),
                 new PilotTable.Snapshot(List.of(), 0),
+                List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -80,6 +87,7 @@ public final class Supervision {
         points = PointHistoryTable.loadTable(model, snapshot.points());
         movementRateLimitMs = snapshot.movementRateLimitMs();
         pilot = new PilotTable(snapshot.pilot());
+        streamCursors = new StreamCursorTable(snapshot.movementCursors(), snapshot.skippedRanges());
         evidence = new CopyOnWriteMap<>();
         commands = new CopyOnWriteMap<>();
         findings = new CopyOnWriteMap<>();
@@ -97,6 +105,7 @@ public final class Supervision {
         points = original.points.copy();
         movementRateLimitMs = original.movementRateLimitMs;
         pilot = original.pilot.copy();
+        streamCursors = new StreamCursorTable(original.streamCursors);
         evidence = original.evidence.copy();
         commands = original.commands.copy();
         findings = original.findings.copy();
@@ -116,11 +125,17 @@ public final class Supervision {
                 commands.getValues().stream().flatMap(List::stream).toList(),
                 findings.getValues(),
                 pilot.createSnapshot(),
-                relayCursors.getValues());
+                relayCursors.getValues(),
+                streamCursors.listCursors(),
+                streamCursors.listRanges());
     }
 
     public AlarmTable getAlarms() {
         return alarms;
+    }
+
+    public StreamCursorTable getStreamCursors() {
+        return streamCursors;
     }
 
     public PilotTable getPilot() {
@@ -302,6 +317,7 @@ public final class Supervision {
         ModelMigration migration = transaction.findMigration();
         if (migration != null) {
             points = points.migrateTable(next, migration, transaction.getFormatLevel());
+            streamCursors.retainElements(next.grid().getModel());
         }
     }
 

@@ -1,0 +1,83 @@
+package io.interlock.core.state.supervision;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.MovementCursor;
+import io.interlock.core.state.log.SkippedRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the next leader needs to record the movements that gateways report late. It affects no reading. */
+public final class StreamCursorTable {
+    /** From this format level on, the leader logs the cursors and ranges. */
+    public static final int FORMAT_LEVEL = 4;
+
+    private final CopyOnWriteMap<String, List<MovementCursor>> cursorsByStation;
+    private final CopyOnWriteMap<String, SkippedRange> rangesByStation;
+
+    StreamCursorTable(List<MovementCursor> cursors, List<SkippedRange> ranges) {
+        cursorsByStation = new CopyOnWriteMap<>();
+        rangesByStation = new CopyOnWriteMap<>();
+        cursors.stream().collect(Collectors.groupingBy(MovementCursor::station)).forEach(cursorsByStation::setValue);
+        ranges.forEach(range -> rangesByStation.setValue(range.station(), range));
+    }
+
+    StreamCursorTable(StreamCursorTable original) {
+        cursorsByStation = original.cursorsByStation.copy();
+        rangesByStation = original.rangesByStation.copy();
+    }
+
+    List<MovementCursor> listCursors() {
+        return cursorsByStation.getValues().stream().flatMap(List::stream).toList();
+    }
+
+    List<SkippedRange> listRanges() {
+        return rangesByStation.getValues();
+    }
+
+    public List<MovementCursor> getCursors(String station) {
+        return requireNonNullElse(cursorsByStation.findValue(station), List.of());
+    }
+
+    public @Nullable SkippedRange findRange(String station) {
+        return rangesByStation.findValue(station);
+    }
+
+    public void applyTelemetry(EntryContent.Telemetry telemetry) {
+        for (MovementCursor cursor : telemetry.movementCursors()) {
+            List<MovementCursor> cursors = new ArrayList<>(getCursors(cursor.station()));
+            cursors.removeIf(other ->
+                    other.device().equals(cursor.device()) && other.gateway().equals(cursor.gateway()));
+            cursors.add(cursor);
+            cursorsByStation.setValue(cursor.station(), cursors);
+        }
+        for (SkippedRange range : telemetry.skippedRanges()) {
+            rangesByStation.setValue(range.station(), range.sequence() < range.endSequence() ? range : null);
+        }
+    }
+
+    /** Removes what refers to a station or device that {@code model} lacks. */
+    void retainElements(GridModel model) {
+        for (List<MovementCursor> cursors : cursorsByStation.getValues()) {
+            String station = cursors.getFirst().station();
+            List<MovementCursor> retained = cursors.stream()
+                    .filter(cursor -> {
+                        int point = model.getPoints().findIndex(cursor.device());
+                        return point != IdIndex.ABSENT
+                                && model.getStations().hasId(model.getPointStation(point), station);
+                    })
+                    .toList();
+            cursorsByStation.setValue(station, retained.isEmpty() ? null : retained);
+        }
+        for (SkippedRange range : listRanges()) {
+            if (model.getStations().findIndex(range.station()) == IdIndex.ABSENT) {
+                rangesByStation.setValue(range.station(), null);
+            }
+        }
+    }
+}
