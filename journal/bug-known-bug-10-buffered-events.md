@@ -39,15 +39,45 @@ paused, killed with the leader, or killed with the standby. With and without a c
 in these eight trials, and at most 15 were repeated in one. A second run, on the final build, lost none of 11,945 and repeated at most 18.
 Without the fix, a kill lost all 1,496 for an absent SCADA.
 
+## Without a leader, and in a backlog
+
+The first fix acknowledged every event after 500 ms without a confirmation, and [at once in a backlog](bug-proxy-70-replication-throttles-events.md). The specification
+allows only t2 to force an acknowledgement, so both were bugs.
+
+- Without a leader, or while the RTU waits for a slow one, the writer copies its log directly to the other gateway (`PeerEventLogs`), whose receipt counts as a confirmation.
+  That gateway passes it on to the leader, and refuses it once it has claimed the log.
+- Without either confirmation, an event is acknowledged once it has been written to a connected SCADA, or at t2. Waiting for that SCADA's acknowledgement
+  would stop monitoring: it waits for w frames, while replies to polls fill the RTU's window.
+- Gateways without a leader announce their unconfirmed events every 200 ms (`AnnouncedEvents`). The receiver adopts them, and reports them to the next leader.
+  An event that t2 forced thus still contradicts the cache after its gateway's death (known bug 3).
+
+A version that sent these messages through any replica passed its tests, and was replaced: it needed a running replica.
+
+**Cost.** Three message types between gateways, and a connection between all gateways that have IEC 104 stations. With an absent SCADA, a station whose
+events exceed k frames for each round trip to both the leader and the standby is stale. A gateway that reaches no other process takes only k frames for each t2, so
+the RTU's own buffer can overflow.
+
+**Tests.** These failed before: `EventSurvivalTest.eventsSurviveTheirGatewayWithoutAQuorum`, `restartedStandbyGetsALargeLogWithoutAQuorum`,
+`onlyT2OrTheMasterReleasesEventsWithoutAnotherProcess` and `doesNotBelieveACacheAfterAnEventThatT2HasForced`, and
+`EventThroughputTest.backlogWithoutAMasterLosesNoAcknowledgedEvent`.
+
+**Rerun.** On a real cluster, all replicas were killed, an RTU sent 500 events for an absent SCADA, and the active gateway was killed. The SCADA got all 500 once, and none before the fix.
+
+## Seed 1281
+
+It fails on 574efe3d's parent, and was traced there. A paused gateway resumed with its connection still started, and kept its own event CLOSED against the later
+INTERMEDIATE of its successor. The leader ignored its outdated report without an answer. After the successor was killed, that gateway took over, and the cache agreed with its event.
+574efe3d made the leader answer an outdated report with the current list, which no test covered.
+`OutdatedEventTest.resumedGatewayReplacesItsEventBeforeItTakesOverAgain` reads CLOSED without that answer.
+
 ## What remains
 
 | Case | Why |
 | --- | --- |
-| The gateway fails after acknowledging events without a leader (known bug 10) | Monitoring must continue, which needs acknowledgements. A single gateway is then the only process that is sure to run. |
-| A gateway starts without a leader, and its copy is its own or over 5 s old | Nothing shows whether the other gateway has relayed later events, which the old ones would revert. |
-| The leader and all gateways fail together, or the leader changes while all gateways are down | The copies are in memory. The leader does not wait for the standby either, so a joint failure of the leader and the active gateway can lose one round trip of events. |
-| The gateway dies after t2 has forced the acknowledgement of a change without a quorum, and a cache of over 10 s hides it (known bug 3) | Withholding it longer closes the connection. The successor cannot tell that cache from a correct reply, and no setting bounds its age. |
+| The gateway reaches neither a leader nor the other gateway for t2, and then dies. A cache of over 10 s then hides a change (known bug 3). | The specification lets t2 force the acknowledgement. No running process has the event, so the successor gets the same frames as from a correct RTU. |
+| As before, but the other gateway is reachable, and the log has an earlier unconfirmed event of the same object | The leader only adds announced events, because nothing dates them. The earlier event stays, and the cache passes through its value. |
+| A gateway starts while it reaches neither a leader nor the other gateway, and its copy is its own or over 5 s old | Nothing shows whether the other gateway has relayed later events, which the old ones would revert. |
+| The leader and all gateways fail together, or the leader changes while all gateways are down | The copies are in memory. One confirmation suffices, so a joint failure of the writer and the confirming process can lose one round trip of events. |
 | The RTU does not repeat an unacknowledged event whose gateway dies (known bug 3) | No process has it. |
 
-The first and the fourth have tests that are expected to fail. Replicas without a quorum could hold copies too, which would narrow both;
-that was not built. Seed 1281 of known bug 3 belongs to an old build, and was not traced.
+The first has a test that is expected to fail.

@@ -23,5 +23,22 @@ After an even number of lost events of one switch, it therefore still lasts 15 s
 **Time tags.** An event whose tag is at least 2 s later than the overtaking reply now ends the wait, also on a busy connection and after an even number of lost events
 (`Iec104BacklogTest.stopsWaitingForALostEventOfABusyStationAtALaterTimeTag`). An RTU whose clock is over 2 s ahead can then give a false trip if its events are delayed too.
 
-**Still open.** In the first 2 s, or without valid tags, OPEN and CLOSED events after a reply that showed CLOSED are the same frames for a trip and reclose as for a refresh
-and the overtaken event. Only a bound on the RTU's clock or its queue could tell them apart, and the protocol gives neither. It takes an event that was lost without an overflow signal.
+## Why the rest cannot be fixed
+
+A reply shows CLOSED without an event, and the events OPEN and CLOSED follow within 2 s, or without valid tags. Two histories give these frames, byte for byte and at the same times:
+
+| | The switch | The RTU |
+| --- | --- | --- |
+| A | closed once | sent a queued refresh of OPEN, and then the event of the close, which the reply had overtaken |
+| B | closed, tripped and reclosed between two polls | lost the event of the first close, without an overflow signal |
+
+Any function of the frames records the same for both, and so either invents a trip in A or omits one in B. Nothing else separates them:
+
+- Later frames are equal: the switch is closed and the queue is empty in both.
+- No request helps. A read or interrogation returns the present value, and IEC 104 has no request for the queue's content or for event numbers.
+- Replies have no time tag, so ordering an event's tag against one needs a bound on the RTU's clock. The fix uses 2 s.
+- The other gateway gets the same frames, or none.
+
+B breaks the documented assumption that a station reports every change or signals an overflow, and A does not, so A is assumed. Recording B was tried, and
+[gave false movements](unconfirmed-events.md#false-movements). In both, the point is unknown meanwhile, which voids its permits.
+`Iec104BacklogTest.reportsAMovementDirectlyAfterALostEvent` is B, and is expected to fail.

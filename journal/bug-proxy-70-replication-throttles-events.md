@@ -5,12 +5,10 @@
   station turned stale, and safe closes got `POSITION_UNKNOWN`.
 - **Cause:** An event's acknowledgement waited for the leader. Both `EventReplicator` and `EventLogClient` kept one update in flight, so that
   took two round trips, the SCADA's acknowledgement did not end the wait, and nothing bounded the resulting backlog.
-- **Fix:** Updates are pipelined in batches of 2 ms. The SCADA's acknowledgement releases a measurement. If a poll or select still waits
-  500 ms behind withheld frames, `BacklogDetector` suspends the withholding for 10 s, while replication continues.
-- **Rejected:** Releasing a status event at the SCADA's acknowledgement. The leader may hold an earlier value of its point, which a
-  successor would repeat without the later one. Without `BacklogDetector`, four cases above k frames for each round trip stayed stale.
-- **Cost:** A gateway that fails during a suspension loses the events of the last 100 ms and round trip that the SCADA lacks. Changes of listed
-  points keep their own protection. After a takeover, a repeated measurement can be older than the SCADA's last one until polls correct it.
-- **Test:** `EventThroughputTest`. Five of its first seven cases failed without the fix. `losesTheLastEventsOfABacklogWithItsGateway` shows the cost,
-  and is expected to fail.
+- **Fix:** Updates are pipelined in batches of 2 ms. The standby's receipt releases an event too. So does the SCADA's acknowledgement, unless the leader may hold an
+  earlier status of the same object, which a successor would repeat without the later one (`SupersededEvents`).
+- **Failed attempt:** A detector suspended the withholding for 10 s once a poll had waited 500 ms behind withheld frames. That lost events, and it
+  [misjudged backlogs](bug-proxy-101-backlog-detection.md) in both directions.
+- **Cost:** After a takeover, a repeated measurement can be older than the SCADA's last one until polls correct it.
+- **Test:** `EventThroughputTest`. Five of its first seven cases failed without the fix.
 - **Rerun:** With 357 events a second at 20, 40 and 100 ms, every sample was fresh and the SCADA got all events. The control held too, on a real cluster.

@@ -7,5 +7,3 @@ Each came from reading, or was seen once.
 - The 409 for too many models in validation binds no key. A delayed copy only creates a proposal.
 - A restore's withdrawal stays on a breaker that is found closed, so `trips release --all` skips its next trip.
 - The journal's filter for the user "the restore" gets status 404.
-- `dueSnapshots` and `BridgedGap` are lost at a leader change.
-- A trip at a station-wide cache that was still unconfirmed at a takeover went unrecorded five times in 5,376 random patterns.

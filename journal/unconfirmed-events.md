@@ -33,8 +33,8 @@ took effect only at the next poll; and any earlier change on a connection, howev
 ## Remaining limits
 
 - An RTU that does not repeat unacknowledged events loses one whose gateway dies before reporting it.
-- An event that t2 forced is lost if its gateway dies before a quorum returns. That matters only for a cache of over 10 s.
-- Not traced: mixed seed 1281, before the last version of the table, believed that cache 2.5 s after an event, after pauses of both gateways and the kill of one.
+- An event that t2 forced is lost if its gateway reaches no other process before it dies. That matters only for a cache of over 10 s.
+- Mixed seed 1281 believed that cache before the last version of the table, which [fixed it](bug-known-bug-10-buffered-events.md#seed-1281).
   10,000 mixed seeds on 574efe3d had no wrong reading.
 
 ## Second reading

@@ -13,6 +13,7 @@ import io.interlock.gateway.proxy.EventLogClient;
 import io.interlock.gateway.proxy.ProxyClient;
 import io.interlock.gateway.proxy.ScadaProxy;
 import io.interlock.gateway.uplink.DiagnosisReporter;
+import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -32,7 +33,8 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             Gateway.Environment environment,
             Uplink uplink,
             DiagnosisReporter diagnoses,
-            PeerGateways peers) {
+            PeerGateways peers,
+            GatewayChannel gatewayChannel) {
         this.environment = environment;
         Iec104Configuration.Proxy settings = configuration.proxy();
         if (settings != null) {
@@ -41,7 +43,7 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             uplink.addListener(client);
             // Precedes the activation client, so that the leader confirms the subscription before it activates this
             // gateway.
-            EventLogClient eventLogs = new EventLogClient(uplink, environment.random());
+            EventLogClient eventLogs = new EventLogClient(uplink, gatewayChannel, environment.random());
             uplink.addListener(eventLogs);
             proxyEnvironment = new ScadaProxy.Environment(
                     settings, client, eventLogs, ProxyMetrics.register(environment.registry()), environment.random());

@@ -13,6 +13,7 @@ import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
+import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -32,6 +33,7 @@ import java.util.random.RandomGenerator;
  * nothing, and has no thread or socket of its own, so it also runs in deterministic simulation.
  */
 public final class Gateway implements AutoCloseable {
+    private final GatewayChannel gatewayChannel;
     private final List<Cancellable> components = new ArrayList<>();
     private final Set<StationSession> openSessions = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -65,7 +67,8 @@ public final class Gateway implements AutoCloseable {
                 queue,
                 metrics,
                 StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
-        DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
+        gatewayChannel = new GatewayChannel(uplink, environment.random().nextLong());
+        DiagnosisReporter diagnoses = new DiagnosisReporter(uplink, gatewayChannel);
         uplink.addListener(diagnoses);
         CommandObservers commandObservers = new CommandObservers();
         uplink.addListener(commandObservers);
@@ -110,10 +113,10 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
-        PeerGateways peers =
-                new PeerGateways(configuration.id(), configuration.stationAddress(), uplink, environment.network());
+        PeerGateways peers = new PeerGateways(
+                configuration.id(), configuration.stationAddress(), uplink, gatewayChannel, environment.network());
         components.add(peers);
-        if (outstations.stream().anyMatch(outstation -> outstation.getSettings().usesSingleActiveConnection())) {
+        if (!outstations.isEmpty()) {
             uplink.addListener(peers);
         }
         List<StationDriver> drivers = new ArrayList<>();
@@ -137,7 +140,8 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses,
             PeerGateways peers) {
-        ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink, diagnoses, peers);
+        ConnectionListeners listeners =
+                new ConnectionListeners(configuration, environment, uplink, diagnoses, peers, gatewayChannel);
         components.add(listeners);
         return new Iec104Driver(
                 outstations,

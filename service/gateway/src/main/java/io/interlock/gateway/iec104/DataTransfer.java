@@ -165,21 +165,6 @@ final class DataTransfer {
                 || pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
     }
 
-    /** Returns the send time of the oldest outstanding poll. A select defers polls, and counts from the last answered one. */
-    @Nullable
-    Long findOldestRequestTimeNs() {
-        Long oldestNs = commands.isSelectOutstanding() ? latestAnsweredSendTimeNs : null;
-        for (Poller poller : pollQueue) {
-            // A poll that a later one has overtaken waits behind no events.
-            if (poller.isOutstanding()
-                    && (latestAnsweredSendTimeNs == null || poller.getSendTimeNs() - latestAnsweredSendTimeNs >= 0)
-                    && (oldestNs == null || poller.getSendTimeNs() - oldestNs < 0)) {
-                oldestNs = poller.getSendTimeNs();
-            }
-        }
-        return oldestNs;
-    }
-
     boolean isAwaitingBroadcastReply() {
         return pollersByCommonAddress.values().stream().anyMatch(Poller::isAwaitingBroadcastReply);
     }

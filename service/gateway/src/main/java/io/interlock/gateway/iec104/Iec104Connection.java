@@ -45,7 +45,6 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final DataTransfer transfer;
     private final EventAcknowledger acknowledger;
     private final IdleDetector idleDetector;
-    private final BacklogDetector backlogDetector;
 
     /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
     private ClusterView cluster;
@@ -73,7 +72,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         startBarrier = new StartBarrier(link, outstation.getLinkParameters().k(), hadSurplusResponse);
         transfer = new DataTransfer(this, driver, loop, this::toStationClockMs, startBarrier);
         idleDetector = new IdleDetector(clockOriginNs);
-        backlogDetector = new BacklogDetector(clockOriginNs);
+
         acknowledger = new EventAcknowledger(
                 link,
                 monitors,
@@ -209,12 +208,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void limitAcknowledgement(long frameCount) {
-        boolean hasBacklog = backlogDetector.checkBacklog(
-                link.getReceivedCount() - frameCount
-                        >= outstation.getLinkParameters().w(),
-                transfer.findOldestRequestTimeNs(),
-                loop.getMonotonicTimeNs());
-        acknowledger.setListenerLimit(hasBacklog ? Long.MAX_VALUE : frameCount);
+        acknowledger.setListenerLimit(frameCount);
     }
 
     @Override

@@ -196,9 +196,12 @@ final class MonitoredObject {
         movements.recordEmptyQueue(timeNs);
     }
 
-    /** Applies {@link #latestEvent} of another gateway, whose replies may have overtaken it. */
-    void applyAdoptedEvent() {
-        isEventOutdated = true;
+    /** Applies {@link #latestEvent} of another gateway, whose replies may have overtaken it. The previous holder of a single
+     * active connection cannot report its movement, so the leader matches it with the log, as one from before this connection.
+     */
+    void applyAdoptedEvent(long nowNs) {
+        isEventOutdated = !station.getSettings().usesSingleActiveConnection() || movements.awaitsEvent(nowNs);
+        isEventInBacklog = true;
         applyUndatedValue(latestEvent.getRawValue());
     }
 

@@ -16,7 +16,7 @@ public interface StationChannel {
     /** Returns the number of ASDUs that the outstation has sent on this connection. */
     long getReceivedCount();
 
-    /** Acknowledges at most the first {@code frameCount} ASDUs, unless t2 or a delayed poll forces more. */
+    /** Acknowledges at most the first {@code frameCount} ASDUs, unless t2 forces more. */
     void limitAcknowledgement(long frameCount);
 
     void relayAsdu(byte[] asdu);

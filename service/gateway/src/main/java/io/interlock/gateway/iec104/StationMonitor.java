@@ -93,6 +93,7 @@ final class StationMonitor {
                 station.getId(),
                 message -> loop.execute(() -> recentCommands.applyMessage(message, loop.getMonotonicTimeNs())));
         reporter.addEventListener(station.getId(), received -> loop.execute(() -> adoptEvents(received)));
+        reporter.addAnnouncementListener(station.getId(), changes -> loop.execute(() -> adoptAnnouncedEvents(changes)));
     }
 
     ConfiguredStation getStation() {
@@ -269,7 +270,7 @@ final class StationMonitor {
                     : !hasOwnEvent && (value != null || wasReported)) {
                 event.adoptChange(value);
                 if (readings != null && value != null) {
-                    readings.applyAdoptedEvent(event);
+                    readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());
                 }
             } else if (value == null
                     && wasReported
@@ -279,6 +280,31 @@ final class StationMonitor {
             }
         }
         updateAlarm();
+    }
+
+    /** Without a leader, nothing orders the gateways' events. A started connection therefore discards none, and keeps its own. */
+    private void adoptAnnouncedEvents(DiagnosisReporter.EventChanges changes) {
+        for (ObjectEvent removed : changes.removedEvents()) {
+            UnconfirmedEvent event = events.get(new ObjectKey(removed.point(), removed.address()));
+            if (readings == null && event != null && event.isAdopted() && event.getRawValue() == removed.rawValue()) {
+                event.discardEvent();
+            }
+        }
+        for (ObjectEvent added : changes.addedEvents()) {
+            UnconfirmedEvent event = events.get(new ObjectKey(added.point(), added.address()));
+            if (event == null
+                    || (event.isChange() && !event.isAdopted())
+                    || mayHaveNewerEvent(
+                            event,
+                            added.rawValue(),
+                            added.mayBeOutdated() || station.settings().usesSingleActiveConnection())) {
+                continue;
+            }
+            event.adoptChange(added.rawValue());
+            if (readings != null) {
+                readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());
+            }
+        }
     }
 
     /** Some stations send each event to only one of their connections, so an old change on this one proves nothing. */

@@ -155,8 +155,8 @@ final class StationReadings {
     }
 
     /** Makes the object of {@code event} unknown now instead of at the next poll, because the other gateway may have failed. */
-    void applyAdoptedEvent(UnconfirmedEvent event) {
-        objects.stream().filter(object -> object.hasEvent(event)).forEach(MonitoredObject::applyAdoptedEvent);
+    void applyAdoptedEvent(UnconfirmedEvent event, long nowNs) {
+        objects.stream().filter(object -> object.hasEvent(event)).forEach(object -> object.applyAdoptedEvent(nowNs));
     }
 
     /** Returns a test for whether a poll of {@code pointId} has started since this call. */

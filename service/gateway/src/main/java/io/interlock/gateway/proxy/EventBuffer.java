@@ -15,6 +15,7 @@ final class EventBuffer {
     private final Runnable acknowledgementListener;
     private int objectCount;
     private long lastSequence;
+    private long transmittedSequence;
 
     /**
      * An ASDU for the SCADA, with its position among the events, or {@link #UNBUFFERED}.
@@ -61,6 +62,26 @@ final class EventBuffer {
             droppedCount += addEntry(new Entry(entry.asdu(), lastSequence + 1));
         }
         return droppedCount;
+    }
+
+    /** Records that the event with {@code sequence} has been written to a SCADA connection. */
+    void markTransmitted(long sequence) {
+        transmittedSequence = Math.max(transmittedSequence, sequence);
+    }
+
+    /** Call it when a SCADA connection ends, which may not have delivered its unacknowledged events. */
+    void resetTransmittedSequence() {
+        transmittedSequence = 0;
+    }
+
+    /** Returns the sequence number of the last event that has been written to a SCADA connection, or has left the buffer. */
+    long getTransmittedSequence() {
+        return Math.max(transmittedSequence, getRemovedSequence());
+    }
+
+    /** Returns true if there are entries, and all have been written to a SCADA connection. */
+    boolean isTransmitted() {
+        return !entries.isEmpty() && transmittedSequence == lastSequence;
     }
 
     long getLastSequence() {

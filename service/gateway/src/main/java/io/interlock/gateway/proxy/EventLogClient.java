@@ -1,16 +1,18 @@
 package io.interlock.gateway.proxy;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.EventLog;
 import io.interlock.protocol.gateway.EventLogSender;
 import io.interlock.protocol.gateway.EventLogUpdate;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
-import io.interlock.transport.Cancellable;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,16 +23,18 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Sends the event logs of this gateway's proxies to each leader, and keeps copies of those that other gateways write. The
+ * Sends the event logs of this gateway's proxies to each leader, or to the other gateways without one, and keeps copies of those that other gateways write. The
  * package-private methods are thread-safe, and their listeners run on another thread.
  */
-public final class EventLogClient implements LeaderChannel.Listener {
+public final class EventLogClient implements LeaderChannel.Listener, PeerEventLogs.LocalLogs {
     private static final long CLAIM_TIMEOUT_NS = SECONDS.toNanos(2);
 
-    /** A running writer has normally sent its logs to a new leader by then. */
-    private static final long COPY_RESEND_DELAY_NS = SECONDS.toNanos(2);
+    private static final long COPY_CHECK_INTERVAL_NS = SECONDS.toNanos(1);
 
-    /** After a longer time without a leader, the other gateway has probably relayed later events than its copy has. */
+    /** A gateway that has announced the loss of its leader within this time has sent its logs too. */
+    private static final long MAX_PEER_SILENCE_NS = SECONDS.toNanos(1);
+
+    /** After a longer time without a source of updates, the writer may have relayed later events than a copy has. */
     private static final long MAX_COPY_AGE_NS = SECONDS.toNanos(5);
 
     /** Two gateways that start without a leader choose different generations, except with a probability of 1 in this. */
@@ -44,35 +48,66 @@ public final class EventLogClient implements LeaderChannel.Listener {
 
     private static final long MAX_UNCONFIRMED_BYTES = 256 << 10;
 
+    /** With a shorter round trip, a window of 12 frames admits 1,200 events a second. */
+    private static final long SLOW_ROUND_TRIP_NS = MILLISECONDS.toNanos(10);
+
     private final LeaderChannel leader;
+    private final PeerEventLogs peers;
     private final RandomGenerator random;
-    private final Map<String, EventLog> logsByStation = new HashMap<>();
+    private final Map<String, EventLog> logsByStation = new LinkedHashMap<>();
     private final Set<String> ownStations = new LinkedHashSet<>();
     private final Map<String, Consumer<EventLogUpdate>> claimListenersByStation = new LinkedHashMap<>();
 
-    /** The stations whose log the current leader has neither sent nor been sent. */
-    private final Set<String> unsharedStations = new LinkedHashSet<>();
+    /** The copies that have had no source of updates for {@link #MAX_COPY_AGE_NS}, and no update since. */
+    private final Set<String> outdatedStations = new HashSet<>();
+
+    /** By station, the generation that this gateway has last continued, so that it takes no more of its events. */
+    private final Map<String, Long> closedGenerationsByStation = new HashMap<>();
+
+    /** The copies that may have more events than the leader's. */
+    private final Set<String> peerUpdatedStations = new LinkedHashSet<>();
+
+    /** The copies that the leader has updated since {@link #checkCopies}. */
+    private final Set<String> leaderUpdatedStations = new HashSet<>();
 
     private final Set<String> unsentClaims = new LinkedHashSet<>();
     private final Map<String, Consumer<Boolean>> unsentListenersByStation = new LinkedHashMap<>();
     private final SequencedMap<Long, SentReport> unconfirmedReportsById = new LinkedHashMap<>();
-    private EventLogSender sender = new EventLogSender();
-    private Cancellable copyResendTimer = () -> {};
+    private EventLogSender sender = new EventLogSender(/* splitsLargeUpdates= */ false);
+
     private long lastReportId;
+    private long lastRoundTripNs;
     private boolean isSubscribed;
+    private boolean isCopyCheckScheduled;
     private boolean isBatchScheduled;
 
     /** False until a leader confirms a report, which none does below format level 4. */
     private volatile boolean isSupported;
 
-    private record SentReport(Map<String, Consumer<Boolean>> listenersByStation, long byteCount) {}
+    private record SentReport(Map<String, Consumer<Boolean>> listenersByStation, long byteCount, long timeNs) {}
 
-    public EventLogClient(LeaderChannel leader, RandomGenerator random) {
+    public EventLogClient(LeaderChannel leader, GatewayChannel peerChannel, RandomGenerator random) {
         this.leader = leader;
         this.random = random;
+        peers = new PeerEventLogs(peerChannel, leader, this);
+        peerChannel.addListener(peers);
     }
 
-    boolean canReplicate() {
+    /** Returns true if the leader confirms no update, as below format level 4. */
+    boolean isUnsupported() {
+        return !isSupported && !leader.isLeaderless();
+    }
+
+    private boolean isLeaderSlow() {
+        Map.Entry<Long, SentReport> oldest = unconfirmedReportsById.firstEntry();
+        return lastRoundTripNs > SLOW_ROUND_TRIP_NS
+                || (oldest != null
+                        && leader.getLoop().getMonotonicTimeNs()
+                                        - oldest.getValue().timeNs()
+                                > SLOW_ROUND_TRIP_NS);
+    }
+
+    private boolean canReplicate() {
         return isSupported && !leader.isLeaderless();
     }
 
@@ -95,10 +130,11 @@ public final class EventLogClient implements LeaderChannel.Listener {
     }
 
     /**
-     * Passes true to {@code listener} once the leader has {@code update}, or false if another gateway has claimed the log.
-     * The listener replaces one of the same station whose update is still unsent.
+     * Passes true to {@code listener} once the leader or another gateway has {@code update}, or false if another gateway has claimed the log.
+     * The listener replaces one of the same station whose update is still unsent. If {@code isBlockingStation} and the leader is
+     * slow, the other gateways get the update directly too.
      */
-    void submitUpdate(EventLogUpdate update, Consumer<Boolean> listener) {
+    void submitUpdate(EventLogUpdate update, boolean isBlockingStation, Consumer<Boolean> listener) {
         leader.getLoop().execute(() -> {
             String station = update.station();
             EventLog log = getLog(station);
@@ -109,7 +145,8 @@ public final class EventLogClient implements LeaderChannel.Listener {
             }
             log.applyUpdate(update);
             ownStations.add(station);
-            unsharedStations.remove(station);
+            outdatedStations.remove(station);
+            peers.submitLog(station, listener, isBlockingStation && isLeaderSlow());
             sender.markChanged(station);
             unsentListenersByStation.put(station, listener);
             scheduleReport();
@@ -128,8 +165,9 @@ public final class EventLogClient implements LeaderChannel.Listener {
 
     @Override
     public void onNewLeader() {
-        sender = new EventLogSender();
-        ownStations.forEach(sender::markChanged);
+        sender = new EventLogSender(/* splitsLargeUpdates= */ false);
+        // A writer that has restarted no longer has its logs, and may claim them from this leader.
+        listSharedStations().forEach(sender::markChanged);
         unsentClaims.addAll(claimListenersByStation.keySet());
         unconfirmedReportsById
                 .reversed()
@@ -138,19 +176,30 @@ public final class EventLogClient implements LeaderChannel.Listener {
         unconfirmedReportsById.clear();
         isSubscribed = true;
         sendReport(true);
-        unsharedStations.addAll(logsByStation.keySet());
-        unsharedStations.removeAll(ownStations);
-        copyResendTimer.cancel();
-        copyResendTimer = leader.getLoop().schedule(COPY_RESEND_DELAY_NS, this::resendCopies);
     }
 
-    /** A writer that has restarted no longer has its logs, and may claim them from this leader. */
-    private void resendCopies() {
-        unsharedStations.stream()
-                .filter(station -> !getLog(station).isEmpty() && !claimListenersByStation.containsKey(station))
-                .forEach(sender::markChanged);
-        unsharedStations.clear();
-        scheduleReport();
+    @Override
+    public List<String> listSharedStations() {
+        return logsByStation.keySet().stream()
+                .filter(station ->
+                        ownStations.contains(station) || !(getLog(station).isEmpty() || isOutdatedRepetition(station)))
+                .toList();
+    }
+
+    /** Returns true if the SCADA has been sent all events of the copy, and probably later ones, which they would revert. */
+    private boolean isOutdatedRepetition(String station) {
+        return outdatedStations.contains(station) && getLog(station).isTransmitted();
+    }
+
+    private void checkCopies() {
+        if (Math.min(leader.getLeaderSilenceNs(), peers.getSilenceNs()) > MAX_COPY_AGE_NS) {
+            logsByStation.keySet().stream()
+                    .filter(station -> !ownStations.contains(station))
+                    .forEach(outdatedStations::add);
+        }
+        sendPeerUpdates();
+        leaderUpdatedStations.clear();
+        leader.getLoop().schedule(COPY_CHECK_INTERVAL_NS, this::checkCopies);
     }
 
     @Override
@@ -161,29 +210,75 @@ public final class EventLogClient implements LeaderChannel.Listener {
                 return;
             }
             isSupported = true;
+            lastRoundTripNs = leader.getLoop().getMonotonicTimeNs() - report.timeNs();
             report.listenersByStation()
                     .forEach((station, listener) ->
                             listener.accept(!confirmation.rejectedStations().contains(station)));
             scheduleReport();
         } else if (message instanceof ReplicaToGateway.EventLogChanges changes) {
-            changes.updates().forEach(this::applyCopyUpdate);
+            for (EventLogUpdate update : changes.updates()) {
+                applyCopyUpdate(update);
+                leaderUpdatedStations.add(update.station());
+                if (update.lastSequence() == getLog(update.station()).getLastSequence()) {
+                    peerUpdatedStations.remove(update.station());
+                }
+            }
             changes.grantedStations().forEach(this::finishClaim);
             leader.sendToLeader(new GatewayToReplica.EventLogAcknowledgement());
         }
     }
 
-    private void applyCopyUpdate(EventLogUpdate update) {
-        unsharedStations.remove(update.station());
-        EventLog log = getLog(update.station());
-        if (update.generation() > log.getGeneration() || !ownStations.contains(update.station())) {
-            stopWriting(update.station());
-            log.applyUpdate(update);
+    @Override
+    public boolean applyPeerUpdate(EventLogUpdate update) {
+        if (closedGenerationsByStation.getOrDefault(update.station(), 0L) == update.generation()
+                || !applyCopyUpdate(update)) {
+            return false;
         }
+        peerUpdatedStations.add(update.station());
+        if (peers.getSilenceNs() <= MAX_PEER_SILENCE_NS) {
+            sendPeerUpdates();
+        }
+        return true;
+    }
+
+    /** Passes on what writers that do not reach the leader have sent. */
+    private void sendPeerUpdates() {
+        peerUpdatedStations.removeIf(station -> {
+            boolean isDue = !leaderUpdatedStations.contains(station);
+            if (isDue) {
+                sender.markChanged(station);
+            }
+            return isDue;
+        });
+        scheduleReport();
+    }
+
+    private boolean applyCopyUpdate(EventLogUpdate update) {
+        String station = update.station();
+        EventLog log = getLog(station);
+        if (update.generation() <= log.getGeneration()
+                && (ownStations.contains(station)
+                        || (update.generation() < log.getGeneration()
+                                && !log.isEmpty()
+                                && !isOutdatedRepetition(station)))) {
+            return false;
+        }
+        if (update.generation() != log.getGeneration() || ownStations.contains(station)) {
+            stopWriting(station);
+        }
+        outdatedStations.remove(station);
+        log.applyUpdate(update);
+        if (!isCopyCheckScheduled) {
+            isCopyCheckScheduled = true;
+            checkCopies();
+        }
+        return true;
     }
 
     private void stopWriting(String station) {
         ownStations.remove(station);
         sender.discardChanges(station);
+        peers.cancelLog(station);
         Consumer<Boolean> listener = unsentListenersByStation.remove(station);
         if (listener != null) {
             listener.accept(false);
@@ -197,13 +292,21 @@ public final class EventLogClient implements LeaderChannel.Listener {
             return;
         }
         EventLog log = getLog(station);
-        // Without a leader, nothing shows whether the other gateway has relayed later events, which these would revert.
-        if (leader.isLeaderless() && (ownStations.contains(station) || leader.getLeaderSilenceNs() > MAX_COPY_AGE_NS)) {
+        if (isOutdatedRepetition(station) || (leader.isLeaderless() && mayLackLaterEvents(station))) {
             log.discardEvents();
         }
+        closedGenerationsByStation.put(station, log.getGeneration());
+        // The log time orders the generation after those that this gateway has lost in a restart.
+        long logTimeMs = requireNonNullElse(leader.toLogTimeMs(leader.getLoop().getMonotonicTimeNs()), 0L);
+        long baseGeneration = Math.max(log.getGeneration(), MILLISECONDS.toSeconds(logTimeMs) * MAX_GENERATION_STEP);
+        listener.accept(log.createUpdate(0).withGeneration(baseGeneration + random.nextInt(2, MAX_GENERATION_STEP)));
+    }
 
-        listener.accept(
-                log.createUpdate(0).withGeneration(log.getGeneration() + random.nextInt(2, MAX_GENERATION_STEP)));
+    /** Returns true if, without a leader, another gateway may have relayed later events, which those of the log would revert. */
+    private boolean mayLackLaterEvents(String station) {
+        return ownStations.contains(station)
+                ? peers.getSilenceNs() > MAX_PEER_SILENCE_NS
+                : leader.getLeaderSilenceNs() > MAX_COPY_AGE_NS && peers.getSilenceNs() > leader.getLeaderSilenceNs();
     }
 
     private void scheduleReport() {
@@ -242,12 +345,15 @@ public final class EventLogClient implements LeaderChannel.Listener {
                 ++lastReportId,
                 new SentReport(
                         listenersByStation,
-                        updates.stream().mapToLong(EventLogUpdate::countBytes).sum()));
-        leader.sendToLeader(new GatewayToReplica.EventLogReport(lastReportId, List.copyOf(unsentClaims), updates));
+                        updates.stream().mapToLong(EventLogUpdate::countBytes).sum(),
+                        leader.getLoop().getMonotonicTimeNs()));
+        leader.sendToLeader(new GatewayToReplica.EventLogReport(
+                lastReportId, List.copyOf(unsentClaims), updates, !sender.hasUnsentChanges()));
         unsentClaims.clear();
     }
 
-    private EventLog getLog(String station) {
+    @Override
+    public EventLog getLog(String station) {
         return logsByStation.computeIfAbsent(station, EventLog::new);
     }
 }

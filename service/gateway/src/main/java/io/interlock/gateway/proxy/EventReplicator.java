@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates one {@link EventBuffer} during one connection to the outstation, starting with the events that earlier connections
- * of any gateway have left. The outstation's frames stay unacknowledged until the leader has their events, or the
- * SCADA their measurements. Any other event always waits for the leader, whose log may hold an earlier value of its point.
+ * of any gateway have left. The outstation's frames stay unacknowledged until another process has their events. Before a timeout, the SCADA
+ * counts only if no copy of the log has an event that they {@link SupersededEvents supersede}.
  */
 final class EventReplicator {
     static final long NO_FRAME = Long.MAX_VALUE;
@@ -27,7 +27,7 @@ final class EventReplicator {
     /** While an update is unconfirmed, the events of this interval share the next one. */
     private static final long BATCH_DELAY_NS = MILLISECONDS.toNanos(2);
 
-    /** Exceeds a leader failover. A longer wait would stop the polls' replies until the station is stale. */
+    /** Exceeds a leader failover. A longer wait would stop the data of a connected SCADA. */
     private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
     /** The leader deactivates a replaced gateway within this time. One that is still started then was not replaced. */
@@ -38,12 +38,17 @@ final class EventReplicator {
     private final StationChannel channel;
     private final Runnable limitListener;
     private final EventBuffer buffer;
+    private final SupersededEvents supersededEvents = new SupersededEvents();
     private final Deque<WithheldFrame> withheldFrames = new ArrayDeque<>();
     private final Deque<Submission> unconfirmedSubmissions = new ArrayDeque<>();
     private Cancellable timer = () -> {};
     private Phase phase = Phase.STANDBY;
     private long phaseStartNs;
     private long generation;
+
+    /** The confirmed copy has no event up to this one. It is -1 while that copy is of another generation. */
+    private long confirmedRemovedSequence = -1;
+
     private boolean hasInheritedBroadcastFailure;
     private boolean hasSubmittedSinceTimer;
     private boolean hasUnsubmittedEvents;
@@ -52,11 +57,11 @@ final class EventReplicator {
     /** The last update of this generation. */
     private @Nullable EventLogUpdate submitted;
 
-    /** The SCADA's acknowledgement of the event with {@code releasingSequence} releases the frame. */
-    private record WithheldFrame(long index, long releasingSequence) {}
+    /** The frame with the event {@code sequence} of the buffer. */
+    private record WithheldFrame(long index, long sequence, long supersededSequence) {}
 
     /** An update that covers the events in the outstation's first {@code frameCount} frames. */
-    private record Submission(long frameCount, long timeNs) {}
+    private record Submission(long frameCount, long removedSequence, long timeNs) {}
 
     private enum Phase {
         STANDBY,
@@ -97,15 +102,20 @@ final class EventReplicator {
 
     /** Returns the index of the first frame that must not be acknowledged yet, or {@link #NO_FRAME}. */
     long getAcknowledgementLimit() {
-        releaseFrames(frame -> frame.releasingSequence() <= buffer.getRemovedSequence());
-        return withheldFrames.isEmpty() || !isWithholding()
-                ? NO_FRAME
-                : withheldFrames.getFirst().index();
+        if (proxy.eventLogs().isUnsupported()) {
+            withheldFrames.clear();
+        } else if (isConfirmationOverdue()) {
+            // The SCADA may wait for w frames or its t2, while replies to polls fill the outstation's window.
+            releaseFrames(frame -> frame.sequence() <= buffer.getTransmittedSequence());
+        } else {
+            releaseFrames(frame -> frame.supersededSequence() <= confirmedRemovedSequence
+                    && frame.sequence() <= buffer.getRemovedSequence());
+        }
+        return withheldFrames.isEmpty() ? NO_FRAME : withheldFrames.getFirst().index();
     }
 
-    private boolean isWithholding() {
-        return proxy.eventLogs().canReplicate()
-                && (phase == Phase.IDLE || getPhaseDurationNs() <= CONFIRMATION_TIMEOUT_NS);
+    private boolean isConfirmationOverdue() {
+        return phase != Phase.IDLE && getPhaseDurationNs() > CONFIRMATION_TIMEOUT_NS;
     }
 
     private void releaseFrames(Predicate<WithheldFrame> isReleased) {
@@ -122,10 +132,20 @@ final class EventReplicator {
             hasInheritedBroadcastFailure = inherited.hasBroadcastFailed();
             // A SCADA that has started this connection without a leader may already have later events.
             if (buffer.getLastSequence() == 0 || links.get().stream().noneMatch(ScadaLink::isStarted)) {
+                long previousSequence = buffer.getLastSequence();
                 proxy.metrics().droppedEvents().increment(buffer.prependEvents(inherited.asdus()));
+                renumberFrames(buffer.getLastSequence() - previousSequence);
                 links.get().forEach(link -> buffer.getEntries().forEach(link::sendEntry));
             }
         });
+    }
+
+    private void renumberFrames(long sequenceOffset) {
+        List<WithheldFrame> frames = List.copyOf(withheldFrames);
+        withheldFrames.clear();
+        frames.forEach(frame -> withheldFrames.add(
+                new WithheldFrame(frame.index(), frame.sequence() + sequenceOffset, buffer.getLastSequence())));
+        supersededEvents.resetEvents(buffer.getLastSequence());
     }
 
     /** Buffers the event in the outstation's latest frame. */
@@ -133,12 +153,8 @@ final class EventReplicator {
         EventBuffer.Entry entry = new EventBuffer.Entry(asdu, buffer.getLastSequence() + 1);
         proxy.metrics().droppedEvents().increment(buffer.addEntry(entry));
         hasUnsubmittedEvents = true;
-        if (isWithholding()) {
-            // The end of a claim renumbers the events.
-            boolean isReleasable = phase != Phase.CLAIMING && new ProcessValues(asdu).isMeasurement();
-            withheldFrames.add(new WithheldFrame(
-                    channel.getReceivedCount() - 1, isReleasable ? entry.sequence() : Long.MAX_VALUE));
-        }
+        withheldFrames.add(new WithheldFrame(
+                channel.getReceivedCount() - 1, entry.sequence(), supersededEvents.addEvent(asdu, entry.sequence())));
         return entry;
     }
 
@@ -162,14 +178,14 @@ final class EventReplicator {
 
     /** Waiting for the confirmation of the previous update would withhold a frame for two round trips. */
     private boolean canSubmitAhead() {
-        return phase == Phase.AWAITING_CONFIRMATION && isWithholding() && channel.isBlockingStation();
+        return phase == Phase.AWAITING_CONFIRMATION && !isConfirmationOverdue() && channel.isBlockingStation();
     }
 
     /** Leaves the buffered events to the next connection. */
     void stopReplication() {
         timer.cancel();
         if (phase != Phase.STANDBY && phase != Phase.CLAIMING) {
-            proxy.eventLogs().submitUpdate(createUpdate(), isStored -> {});
+            proxy.eventLogs().submitUpdate(createUpdate(), false, isStored -> {});
         }
         setPhase(Phase.CLOSED);
     }
@@ -206,11 +222,13 @@ final class EventReplicator {
         boolean isUnchanged = phase == Phase.IDLE
                 && submitted != null
                 && submitted.hasBroadcastFailed() == update.hasBroadcastFailed()
+                && submitted.isTransmitted() == update.isTransmitted()
                 && update.asdus().isEmpty()
                 && (submitted.removedSequence() == submitted.lastSequence()
                         || submitted.removedSequence() == update.removedSequence());
         hasUnsubmittedEvents = false;
         if (isUnchanged) {
+            confirmedRemovedSequence = update.removedSequence();
             withheldFrames.clear();
             return;
         }
@@ -219,11 +237,16 @@ final class EventReplicator {
         if (unconfirmedSubmissions.isEmpty()) {
             setPhase(Phase.AWAITING_CONFIRMATION);
         }
-        Submission submission =
-                new Submission(channel.getReceivedCount(), proxy.loop().getMonotonicTimeNs());
+        Submission submission = new Submission(
+                channel.getReceivedCount(),
+                update.removedSequence(),
+                proxy.loop().getMonotonicTimeNs());
         unconfirmedSubmissions.add(submission);
         proxy.eventLogs()
-                .submitUpdate(update, isStored -> proxy.loop().execute(() -> handleResult(submission, isStored)));
+                .submitUpdate(
+                        update,
+                        channel.isBlockingStation(),
+                        isStored -> proxy.loop().execute(() -> handleResult(submission, isStored)));
     }
 
     /** The result of {@code submission} also stands for all earlier ones. */
@@ -233,10 +256,12 @@ final class EventReplicator {
         }
         if (!isStored) {
             unconfirmedSubmissions.clear();
+            confirmedRemovedSequence = -1;
             setPhase(Phase.REJECTED);
             return;
         }
         unconfirmedSubmissions.removeIf(other -> other.frameCount() <= submission.frameCount());
+        confirmedRemovedSequence = submission.removedSequence();
         releaseFrames(frame -> frame.index() < submission.frameCount());
         if (unconfirmedSubmissions.isEmpty()) {
             setPhase(Phase.IDLE);
@@ -254,7 +279,8 @@ final class EventReplicator {
                 buffer.getRemovedSequence(),
                 buffer.getLastSequence(),
                 buffer.listAsdusAfter(submitted == null ? 0 : submitted.lastSequence()),
-                channel.isAwaitingBroadcastReply());
+                channel.isAwaitingBroadcastReply(),
+                buffer.isTransmitted());
     }
 
     private void setPhase(Phase newPhase) {

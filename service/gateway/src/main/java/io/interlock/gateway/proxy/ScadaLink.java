@@ -40,6 +40,13 @@ final class ScadaLink {
         return events.equals(buffer);
     }
 
+    /** Call it when the connection ends. */
+    void handleClose() {
+        if (link.isStarted()) {
+            events.resetTransmittedSequence();
+        }
+    }
+
     boolean isStarted() {
         return link.isStarted();
     }
@@ -125,6 +132,7 @@ final class ScadaLink {
             Entry entry = dequeueEntry();
             queuedObjectCount -= entry.countObjects();
             unacknowledged.add(entry);
+            events.markTransmitted(entry.sequence());
             link.sendAsdu(entry.asdu().getBytes(), loop.getMonotonicTimeNs());
         }
     }

@@ -244,6 +244,7 @@ public final class ScadaProxy implements ConnectionListener {
     private void removeSession(ScadaSession session, String reason) {
         if (sessions.remove(session)) {
             context.metrics().connections().decrementAndGet();
+            session.getLink().handleClose();
             session.close(reason);
         }
     }

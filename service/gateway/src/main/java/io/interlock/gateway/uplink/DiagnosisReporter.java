@@ -3,6 +3,7 @@ package io.interlock.gateway.uplink;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.protocol.gateway.GatewayToGateway;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reports link problems to the leader, and exchanges unconfirmed events with other gateways through it. Thread-safe. */
+/** Reports link problems to the leader, and exchanges unconfirmed events with other gateways through it or without it. Thread-safe. */
 public final class DiagnosisReporter implements LeaderChannel.Listener {
     /** Limits the log entries that unstable links cause. */
     private static final long PROBLEM_REPORT_DELAY_NS = MILLISECONDS.toNanos(500);
@@ -24,13 +25,35 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final Map<String, StationEvents> eventsByStation = new TreeMap<>();
     private final Map<String, Consumer<ReplicaToGateway.UnconfirmedEvents>> eventListenersByStation =
             new ConcurrentHashMap<>();
+    private final Map<String, Consumer<EventChanges>> announcementListenersByStation = new ConcurrentHashMap<>();
+    private final AnnouncedEvents announcedEvents = new AnnouncedEvents();
     private boolean isProblemReportScheduled;
+
+    /** How the unconfirmed events of another gateway have changed while there is no leader. */
+    public record EventChanges(List<ObjectEvent> addedEvents, List<ObjectEvent> removedEvents) {}
 
     private record StationEvents(
             List<ObjectEvent> events, @Nullable Long activeAtNs) {}
 
-    public DiagnosisReporter(LeaderChannel leader) {
+    public DiagnosisReporter(LeaderChannel leader, GatewayChannel peers) {
         this.leader = leader;
+        peers.setEventSupplier(this::getEventsByStation);
+        peers.addListener((gateway, message) -> {
+            // A leader orders the reports, which a gateway that resumes from a pause may have outdated.
+            if (message instanceof GatewayToGateway.Announcement announcement
+                    && announcement.isLeaderless()
+                    && leader.isLeaderless()) {
+                announcedEvents
+                        .applyAnnouncement(announcement)
+                        .forEach((station, changes) -> announcementListenersByStation
+                                .getOrDefault(station, ignored -> {})
+                                .accept(changes));
+            }
+        });
+    }
+
+    public void addAnnouncementListener(String station, Consumer<EventChanges> listener) {
+        announcementListenersByStation.put(station, listener);
     }
 
     public void addEventListener(String station, Consumer<ReplicaToGateway.UnconfirmedEvents> listener) {
@@ -69,6 +92,9 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     @Override
     public void onNewLeader() {
         sendProblems();
+        // The leader only adds the events of a report that is older than every connection.
+        announcedEvents.forEachStation((station, events) -> leader.sendToLeader(
+                new GatewayToReplica.UnconfirmedEventReport(station, events, true, Long.MIN_VALUE)));
         eventsByStation.forEach((station, report) -> sendEvents(station, report, true));
     }
 
@@ -77,11 +103,18 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         if (message instanceof ReplicaToGateway.UnconfirmedEvents unconfirmed) {
             if (!unconfirmed.isReplay()) {
                 eventsByStation.remove(unconfirmed.station());
+                announcedEvents.removeStation(unconfirmed.station());
             }
             eventListenersByStation
                     .getOrDefault(unconfirmed.station(), events -> {})
                     .accept(unconfirmed);
         }
+    }
+
+    private Map<String, List<ObjectEvent>> getEventsByStation() {
+        Map<String, List<ObjectEvent>> events = new TreeMap<>();
+        eventsByStation.forEach((station, report) -> events.put(station, report.events()));
+        return events;
     }
 
     private void sendEvents(String station, StationEvents report, boolean mustBeLogged) {

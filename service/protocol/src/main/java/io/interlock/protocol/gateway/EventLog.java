@@ -16,6 +16,7 @@ public final class EventLog {
     private long generation;
     private long lastSequence;
     private boolean hasBroadcastFailed;
+    private boolean isTransmitted;
 
     public EventLog(String station) {
         this.station = station;
@@ -26,20 +27,28 @@ public final class EventLog {
         return generation;
     }
 
-    /** Ignores the events of {@code update} that this log already has. */
+    public long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** Ignores the events of {@code update} that this log already has, and an update that lacks its latest one. */
     public void applyUpdate(EventLogUpdate update) {
         if (update.generation() != generation) {
             asdus.clear();
             generation = update.generation();
             lastSequence = 0;
         }
+        if (update.lastSequence() < lastSequence) {
+            return;
+        }
         int updateSize = update.asdus().size();
         asdus.addAll(update.asdus()
                 .subList(updateSize - Math.clamp(update.lastSequence() - lastSequence, 0, updateSize), updateSize));
-        lastSequence = Math.max(lastSequence, update.lastSequence());
+        lastSequence = update.lastSequence();
         int retainedCount = Math.clamp(lastSequence - update.removedSequence(), 0, Math.min(asdus.size(), CAPACITY));
         asdus.subList(0, asdus.size() - retainedCount).clear();
         hasBroadcastFailed = update.hasBroadcastFailed();
+        isTransmitted = update.isTransmitted();
     }
 
     /** Returns the update for a copy that has all events up to {@code knownSequence}. */
@@ -51,7 +60,13 @@ public final class EventLog {
                 lastSequence - asdus.size(),
                 lastSequence,
                 List.copyOf(asdus.subList(asdus.size() - count, asdus.size())),
-                hasBroadcastFailed);
+                hasBroadcastFailed,
+                isTransmitted);
+    }
+
+    /** See {@link EventLogUpdate#isTransmitted}. */
+    public boolean isTransmitted() {
+        return isTransmitted;
     }
 
     public boolean isEmpty() {

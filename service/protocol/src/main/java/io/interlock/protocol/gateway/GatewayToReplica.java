@@ -91,9 +91,10 @@ public sealed interface GatewayToReplica {
      * The next one follows the {@link ReplicaToGateway.EventLogConfirmation}.
      *
      * @param claimedStations the stations whose logs this gateway takes over, so that their current generation is closed
+     * @param isComplete false if the gateway has further updates that did not fit
      */
     @SinceLevel(4)
-    record EventLogReport(long reportId, List<String> claimedStations, List<EventLogUpdate> updates)
+    record EventLogReport(long reportId, List<String> claimedStations, List<EventLogUpdate> updates, boolean isComplete)
             implements GatewayToReplica {}
 
     /** Answers a {@link ReplicaToGateway.EventLogChanges}, and permits the next one. */
@@ -131,7 +132,7 @@ public sealed interface GatewayToReplica {
     @SinceLevel(2)
     record ConnectionReport(List<ConnectionState> connections) implements GatewayToReplica {}
 
-    /** The address at which a gateway with a single active connection accepts other gateways. It is sent to each new leader. */
+    /** The address at which a gateway with IEC 104 stations accepts other gateways. It is sent to each new leader. */
     @SinceLevel(4)
     record AddressReport(String stationAddress) implements GatewayToReplica {}
 

@@ -10,6 +10,7 @@ import io.interlock.protocol.gateway.EventLogUpdate;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,10 @@ import java.util.TreeMap;
 final class EventLogStore {
     private static final int MAX_LOGS = 20_000;
 
+    /** For this long after the term's start, a claim of an unknown log waits for the copies of the other gateways. */
+    private static final int MAX_CLAIM_DELAY_HEARTBEATS = 10;
+
+    private final Collection<GatewaySession> sessions;
     private final Map<String, EventLog> logsByStation = new LinkedHashMap<>();
     private final Map<String, Long> closedGenerationsByStation = new HashMap<>();
     private final Map<String, Subscriber> subscribersByGateway = new TreeMap<>();
@@ -32,10 +37,14 @@ final class EventLogStore {
     /** The gateways that write no log and have a started connection, so that they may relay later events than a log has. */
     private final Map<String, String> oldGatewaysByStation = new HashMap<>();
 
+    private long heartbeatCount;
+
     private static final class Subscriber {
         final GatewaySession session;
-        final EventLogSender sender = new EventLogSender();
+        final EventLogSender sender = new EventLogSender(/* splitsLargeUpdates= */ false);
         final Set<String> claimedStations = new LinkedHashSet<>();
+        final Set<String> deferredClaims = new LinkedHashSet<>();
+        boolean hasSentAllLogs;
         boolean isAwaitingAcknowledgement;
 
         Subscriber(GatewaySession session) {
@@ -43,30 +52,64 @@ final class EventLogStore {
         }
     }
 
+    /** {@code sessions} is a live view of the connected gateways. */
+    EventLogStore(Collection<GatewaySession> sessions) {
+        this.sessions = sessions;
+    }
+
     void applyReport(GatewaySession session, GatewayToReplica.EventLogReport report) {
         Subscriber writer = getOrCreateSubscriber(session);
-        for (String station : report.claimedStations()) {
-            writer.claimedStations.add(station);
-            oldGatewaysByStation.remove(station);
-            EventLog log = logsByStation.get(station);
-            if (log != null) {
-                closeGeneration(station, log);
-            }
-        }
+        report.claimedStations().forEach(oldGatewaysByStation::remove);
+        writer.deferredClaims.addAll(report.claimedStations());
+        acceptClaims(writer);
         List<String> rejectedStations = new ArrayList<>();
         for (EventLogUpdate update : report.updates()) {
             if (isWritable(update)) {
-                logsByStation.computeIfAbsent(update.station(), EventLog::new).applyUpdate(update);
+                EventLog log = logsByStation.computeIfAbsent(update.station(), EventLog::new);
+                log.applyUpdate(update);
                 subscribersByGateway.values().forEach(subscriber -> subscriber.sender.markChanged(update.station()));
-                writer.sender.discardChanges(update.station());
+                if (update.lastSequence() == log.getLastSequence()) {
+                    writer.sender.discardChanges(update.station());
+                }
                 discardIfOutdated(update.station());
             } else {
                 rejectedStations.add(update.station());
             }
         }
+        writer.hasSentAllLogs |= report.isComplete();
+        subscribersByGateway.values().forEach(this::acceptClaims);
         // The standby's copy is sent first, in case this replica and the writer fail together.
         subscribersByGateway.values().forEach(this::sendChanges);
         session.sendMessage(new ReplicaToGateway.EventLogConfirmation(report.reportId(), rejectedStations));
+    }
+
+    /** Call it at each heartbeat. */
+    void countHeartbeat() {
+        if (++heartbeatCount == MAX_CLAIM_DELAY_HEARTBEATS) {
+            subscribersByGateway.values().forEach(this::acceptClaims);
+            subscribersByGateway.values().forEach(this::sendChanges);
+        }
+    }
+
+    private void acceptClaims(Subscriber claimant) {
+        for (String station : List.copyOf(claimant.deferredClaims)) {
+            EventLog log = logsByStation.get(station);
+            if (log != null) {
+                closeGeneration(station, log);
+            } else if (heartbeatCount < MAX_CLAIM_DELAY_HEARTBEATS
+                    && sessions.stream().anyMatch(this::mayHaveUnsentLogs)) {
+                continue;
+            }
+            claimant.deferredClaims.remove(station);
+            claimant.claimedStations.add(station);
+        }
+    }
+
+    private boolean mayHaveUnsentLogs(GatewaySession session) {
+        Subscriber subscriber = subscribersByGateway.get(session.getGatewayId());
+        return subscriber == null
+                ? FormatConverter.hasType(GatewayToReplica.EventLogReport.class, session.getGatewayLevel())
+                : !subscriber.hasSentAllLogs;
     }
 
     void applyConnections(GatewaySession session, List<ConnectionState> connections) {

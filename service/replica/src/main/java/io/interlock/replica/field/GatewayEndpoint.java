@@ -139,7 +139,7 @@ public final class GatewayEndpoint {
                 new StationDiagnoses(sequencer, sessionByGateway.values()),
                 activeGateways,
                 new ProxyRequests(context, sequencer),
-                new EventLogStore());
+                new EventLogStore(sessionByGateway.values()));
         initializeSessions(sessionByGateway.values());
     }
 
@@ -231,6 +231,7 @@ public final class GatewayEndpoint {
         if (message instanceof GatewayToReplica.KeepAlive keepAlive) {
             session.recordRoundTrip(keepAlive.roundTripMs());
             session.sendMessage(new ReplicaToGateway.KeepAliveReply());
+
         } else if (leadership != null) {
             handleLeaderMessage(leadership, session, message, frameBytes);
         }
@@ -430,6 +431,7 @@ public final class GatewayEndpoint {
         if (leadership != null) {
 
             leadership.activeGateways().updateSelections();
+            leadership.eventLogs().countHeartbeat();
             if (!leadership.activeGateways().isAwaitingGateways()) {
                 leadership.proxyRequests().cancelAbandonedSelections();
             }

@@ -1,10 +1,13 @@
 package io.interlock.systemtests.proxy;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.testing.KnownBugs;
+import io.interlock.iec104.link.LinkLayer;
 import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.GatewayToReplica;
@@ -28,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EventSurvivalTest extends AbstractProxyTest {
     private static final String FEEDER_OPEN = "03010300050002000001";
     private static final String FEEDER_CLOSED = "03010300050002000002";
+
+    private static final String EARTH_CLOSED = "03010300050003000002";
 
     private int eventCount;
 
@@ -187,6 +192,7 @@ class EventSurvivalTest extends AbstractProxyTest {
     @Test
     void outstationGetsNoAcknowledgementBeforeTheLeaderHasTheEvent() throws IOException {
         startGateways(PROXY);
+        world.partition("g1", "g2");
         group.getReplicas().forEach(replica -> replica.getProcess().pause());
 
         Stream.generate(this::createEvent).limit(10).forEach(outstation.active::sendAsdu);
@@ -194,6 +200,10 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(outstation.active.link.getUnacknowledgedCount()).isGreaterThanOrEqualTo(10);
 
         runForMs(400);
+        assertThat(outstation.active.link.getUnacknowledgedCount()).isGreaterThanOrEqualTo(10);
+
+        group.getReplicas().forEach(replica -> replica.getProcess().resume());
+        runForMs(2_000);
         assertThat(outstation.active.link.getUnacknowledgedCount()).isLessThan(8);
     }
 
@@ -213,6 +223,7 @@ class EventSurvivalTest extends AbstractProxyTest {
     @Test
     void oldEventDoesNotFollowANewerOneWithoutALeader() throws IOException {
         startGateways(PROXY);
+        world.partition("g1", "g2");
         String first = getLink().activeGateway();
         String second = getStandbyGateway();
         group.getReplicas().forEach(SimulatedReplica::cutPower);
@@ -233,6 +244,7 @@ class EventSurvivalTest extends AbstractProxyTest {
     @Test
     void pollsCorrectAnEventThatAnIsolatedGatewayHasAlreadyReplaced() throws IOException {
         startGateways(PROXY);
+        world.partition("g1", "g2");
         String first = getLink().activeGateway();
         String second = getStandbyGateway();
         outstation.setPosition(2, "01");
@@ -249,28 +261,123 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(scada.received).containsExactly(FEEDER_OPEN, "03010200050002000002");
     }
 
-    @Test
-    void losesTheEventsThatItAcknowledgesWithoutAQuorum() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"master starts the standby", "quorum returns", "writer restarts", "connection resets"})
+    void eventsSurviveTheirGatewayWithoutAQuorum(String sequel) throws IOException {
         startGateways(PROXY);
-        String standby = getStandbyGateway();
+        String first = getLink().activeGateway();
+        String successor = getStandbyGateway();
         group.getReplicas().forEach(SimulatedReplica::cutPower);
-        List<String> events = sendEvents(10);
-        gateways.get(getLink().activeGateway()).kill();
+        runForMs(8_000);
+        List<String> events = sendEvents(1_000);
+        assertThat(outstation.active.link.getUnacknowledgedCount()).isLessThan(8);
 
-        scada = connectMaster(standby);
+        if (sequel.equals("connection resets")) {
+            outstation.active.connection.close("test");
+        } else {
+            gateways.get(first).kill();
+        }
+        runForMs(8_000);
+        switch (sequel) {
+            case "quorum returns" -> {
+                group.getReplicas().forEach(SimulatedReplica::start);
+                runForMs(10_000);
+            }
+            case "writer restarts" -> {
+                startGateway(first);
+                runForMs(15_000);
+                gateways.get(successor).kill();
+                successor = first;
+            }
+            case "connection resets" -> successor = first;
+            default -> {}
+        }
+        scada = connectMaster(successor);
         runForMs(3_000);
 
-        assertThat(scada.isStarted()).isTrue();
-        KnownBugs.expectFailure("known bug 10", () -> assertThat(scada.received).containsAll(events));
+        assertThat(scada.received).isEqualTo(events);
+    }
+
+    /** The 5,000 events of 249 bytes exceed one frame between gateways. */
+    @Test
+    void restartedStandbyGetsALargeLogWithoutAQuorum() throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        List<String> events = new ArrayList<>();
+        for (int part = 0; part < 5; part++) {
+            for (int index = 0; index < 1_000; index++) {
+                events.add("c801" + createEvent().substring(4) + "00".repeat(235));
+                outstation.active.sendAsdu(events.getLast());
+            }
+            runForMs(2_000);
+        }
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        gateways.get(second).kill();
+        startGateway(second);
+        runForMs(15_000);
+        gateways.get(first).kill();
+        scada = connectMaster(second);
+        runForMs(5_000);
+
+        assertThat(scada.received).isEqualTo(events);
     }
 
     @Test
-    void losesTheEventsIfTheRestartedWriterStartsBeforeTheStandbyHasPassedItsCopy() throws IOException {
+    void onlyT2OrTheMasterReleasesEventsWithoutAnotherProcess() throws IOException {
+        startGateways(PROXY);
+        gateways.get(getStandbyGateway()).kill();
+        String active = getLink().activeGateway();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        runForMs(2_000);
+        LinkLayer link = outstation.active.link;
+        long firstFrameIndex = link.getAcknowledgedCount() + link.getUnacknowledgedCount();
+        List<String> events = sendEvents(100);
+        runForMs(6_000);
+        assertThat(link.getAcknowledgedCount()).isLessThanOrEqualTo(firstFrameIndex);
+        runForMs(30_000);
+        assertThat(link.getAcknowledgedCount()).isGreaterThan(firstFrameIndex);
+
+        scada = connectMaster(active);
+        runForMs(500);
+        assertThat(scada.received).isEqualTo(events);
+    }
+
+    @Test
+    void standbyDoesNotRepeatAnOldCopyThatTheMasterWasSent() throws IOException {
+        startProxy("");
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        outstation.setPosition(2, "01");
+        runForMs(300);
+        group.getReplicas().forEach(replica -> world.partition(second, replica.getId()));
+        world.partition(first, second);
+        runForMs(5_000);
+        outstation.setPosition(2, "02");
+        runForMs(60_000);
+        assertThat(scada.received).containsExactly(FEEDER_OPEN, FEEDER_CLOSED);
+
+        group.getLeader().cutPower();
+        gateways.get(first).kill();
+        world.heal();
+        runForMs(10_000);
+        scada = connectMaster(second);
+        runForMs(2_000);
+
+        assertThat(scada.isStarted()).isTrue();
+        assertThat(scada.received).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void writerThatRestartsWithTheLeaderGetsTheCopyOfTheStandby(int standbyDelayMs) throws IOException {
         startGateways(PROXY);
         List<String> events = sendEvents(10);
         String first = getLink().activeGateway();
         outstation.findSession(getStandbyGateway()).connection.close("test");
-        world.partition(getStandbyGateway(), "rtu");
+        String second = getStandbyGateway();
+        world.partition(second, "rtu");
+        world.setRouteDelay((from, to) -> from.equals(second) ? MILLISECONDS.toNanos(standbyDelayMs) : 0);
 
         group.getLeader().cutPower();
         gateways.get(first).kill();
@@ -280,15 +387,65 @@ class EventSurvivalTest extends AbstractProxyTest {
         runForMs(2_000);
 
         assertThat(scada.isStarted()).isTrue();
-        KnownBugs.expectFailure("proxy-73", () -> assertThat(scada.received).containsAll(events));
+        assertThat(scada.received).isEqualTo(events);
     }
 
     /** The outstation answers polls from a cache that never catches up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotBelieveACacheAfterAnEventThatT2HasForced(boolean isWriterSuccessor) throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        long term = getState().getTerm();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        runForMs(12_000);
+        gateways.get(first).kill();
+        if (isWriterSuccessor) {
+            outstation.findSession(second).connection.close("test");
+            world.partition(second, "rtu");
+            startGateway(first);
+            runForMs(3_000);
+        }
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        for (int step = 0; step < 1_000; step++) {
+            runForMs(10);
+            assertThat(getLink().status() == StationLink.Status.FRESH
+                            && getState().getTerm() > term
+                            && !getState().getPointStatus("EARTH").reading().isUnknown())
+                    .isFalse();
+        }
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getState().getPointStatus("EARTH").reading().isUnknown()).isTrue();
+    }
+
+    @Test
+    void standbyForgetsAnEventThatAReplyHasConfirmedWithoutAQuorum() throws IOException {
+        startProxy("");
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        runForMs(2_000);
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        runForMs(500);
+        outstation.setPosition(3, "01");
+        runForMs(12_000);
+        gateways.get(getLink().activeGateway()).kill();
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(10_000);
+
+        assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.OPEN);
+    }
+
+    /** The gateway reaches no other process when t2 forces the acknowledgement. */
     @Test
     void believesACacheAfterLosingAnEventThatT2HasForced() throws IOException {
         startGateways(PROXY);
+        world.partition("g1", "g2");
         group.getReplicas().forEach(SimulatedReplica::cutPower);
-        outstation.active.sendAsdu("0301 0300 0500 030000 02");
+        outstation.active.sendAsdu(EARTH_CLOSED);
         runForMs(12_000);
         gateways.get(getLink().activeGateway()).kill();
 

@@ -15,6 +15,7 @@ import java.util.List;
 /** One end of an IEC 104 connection that exchanges ASDUs as hexadecimal text, in which spaces are ignored. */
 class LinkEnd implements ConnectionHandler {
     final List<String> received = new ArrayList<>();
+    final List<String> sent = new ArrayList<>();
     final LinkLayer link;
     Connection connection;
     boolean isClosed;
@@ -30,6 +31,7 @@ class LinkEnd implements ConnectionHandler {
     }
 
     void sendAsdu(String hex) {
+        sent.add(hex);
         link.sendAsdu(HexFormat.of().parseHex(hex.replace(" ", "")), loop.getMonotonicTimeNs());
     }
 

@@ -33,6 +33,30 @@ class OutdatedEventTest extends AbstractOutstationTest {
         assertThat(getState().getPointStatus("SPARE").reading()).isEqualTo(Reading.UNCONFIRMED);
     }
 
+    /** The replies still show the first event, and the second one must outlive the gateway that received it. */
+    @Test
+    void resumedGatewayReplacesItsEventBeforeItTakesOverAgain() throws IOException {
+        startGateways("'singleActiveConnection': true");
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        outstation.requestInterceptor = request -> true;
+        outstation.setPosition(3, "02");
+        runForMs(100);
+        gateways.get(first).pause();
+        outstation.requestInterceptor = request -> false;
+        runForMs(4_000);
+        assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.CLOSED);
+        outstation.active.sendAsdu("0301 0300 0500 030000 00");
+        runForMs(500);
+        gateways.get(first).resume();
+        runForMs(1_000);
+        gateways.get(second).kill();
+        runForMs(5_000);
+
+        assertThat(getLink().activeGateway()).isEqualTo(first);
+        assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.INTERMEDIATE);
+    }
+
     private String isolateGatewayAfterEvent(Runnable eventSender) throws IOException {
         startGateways("'singleActiveConnection': true");
         runForMs(3_000);

@@ -62,6 +62,26 @@ class MovementSimulationTest {
         assertThat(listActions(cluster, "A")).containsExactly(Action.OPEN, Action.CLOSE, Action.OPEN, Action.CLOSE);
     }
 
+    /** The cache hides the trip from the polls, and the successor starts before the new leader has sent it the event. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void recordsATripThatIsUnconfirmedWhenItsGatewayFailsWithTheLeader(long seed) {
+        SimulatedCluster cluster = createCluster(seed);
+        cluster.runForMs(8_000);
+        cluster.moveDevice("B.FEEDER", ControlMessages.Indication.OPEN);
+        cluster.runForMs(700);
+        cluster.getGatewayProcess(
+                        cluster.log.getState().getStationLinks().get(1).activeGateway())
+                .kill();
+        cluster.runForMs(seed * 10);
+        cluster.group.findLeader().orElseThrow().getProcess().kill();
+        cluster.runForMs(3_000);
+        cluster.moveDevice("B.FEEDER", ControlMessages.Indication.CLOSED);
+        cluster.runForMs(10_000);
+
+        assertThat(listActions(cluster, "B")).containsExactly(Action.OPEN, Action.CLOSE);
+    }
+
     private static List<Action> listActions(SimulatedCluster cluster, String station) {
         return cluster.log.listChanges(Movement.class).stream()
                 .filter(movement -> movement.station().equals(station))
