@@ -11,3 +11,11 @@
 - **Test:** `MovementTest.archivesTheTimeOfEveryMovementBeyondTheRateLimit` and
   `JournalTest.listsTheMovementsBeyondTheRateLimitWithTheirTimes` failed without the fix, and pass with it.
 - **Rerun:** It has no script.
+
+## The lists of times lengthened collector pauses
+
+- **Found by:** `scripts/upgrade-check` from 3.1.0 at 5caa8d81 on 32 idle cores. Its two orders had 794 and 118 replies of status 429, and followers logged a silent leader 302 and 271 times.
+- **Cause:** Each copy of the state copied a list of up to 100 boxed times for each of 150,000 movements a second. In a replay, applying took 11.9 s instead of 6.2, and young collections 10 to 13 ms instead of 3 to 6.
+- **Fix:** `TimeList` shares chunks of primitive times with the list that it extends. The replay takes 7.0 s, with collections of 6 to 8 ms.
+- **Test:** `TimeListTest.copiesNoEarlierChunkForAnOmittedMovement` counts allocated bytes.
+- **Rerun:** See [known bug 21](bug-known-bug-21-upgrade-from-2.0.0.md).

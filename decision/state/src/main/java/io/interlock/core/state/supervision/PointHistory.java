@@ -7,7 +7,6 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +46,7 @@ public record PointHistory(
     /** Returns the wall times of the movements since the last archived one. */
     List<Long> listUnarchivedWallTimesMs() {
         Movement last = findUnarchivedMovement();
-        return last == null
-                ? List.of()
-                : Stream.concat(last.omittedWallTimesMs().stream(), Stream.of(last.wallTimeMs()))
-                        .toList();
+        return last == null ? List.of() : TimeList.appendTime(last.omittedWallTimesMs(), last.wallTimeMs());
     }
 
     PointHistory markArchived(long newRateLimitMs) {
