@@ -17,6 +17,16 @@ function formatCauseKey({ code, mode, conflict, unknownDevices, references = [] 
   return JSON.stringify([code, mode, conflict?.permitId, ids.sort()]);
 }
 
+/** Returns whether one of `reasons` is a conflict with a COMPLETED command, whose drive may still move. */
+export async function hasCompletedConflict(reasons) {
+  const permits = await Promise.all(
+    reasons
+      .filter(({ conflict }) => conflict)
+      .map(({ conflict }) => getResource(encodePath`/v1/permits/${conflict.permitId}`)),
+  );
+  return permits.some(({ state }) => state === "COMPLETED");
+}
+
 export function isOutstanding(permit) {
   return ["ISSUED", "DISPATCHED", "IN_DOUBT"].includes(permit?.state);
 }
@@ -94,12 +104,7 @@ export class CommandFlow {
   /** Returns whether the drive of a COMPLETED command may still be moving, and refuses this command meanwhile. */
   async isBlockedByCompletedCommand() {
     const { reasons } = await postQuery("/v1/what-if", this.#getOperation());
-    const permits = await Promise.all(
-      reasons
-        .filter(({ conflict }) => conflict)
-        .map(({ conflict }) => getResource(encodePath`/v1/permits/${conflict.permitId}`)),
-    );
-    return permits.some(({ state }) => state === "COMPLETED");
+    return hasCompletedConflict(reasons);
   }
 
   /** Returns whether a cause of the refusal in `decision` has ended since. */

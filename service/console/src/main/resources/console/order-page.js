@@ -117,7 +117,7 @@ function createRunControls(run) {
   );
   return [
     createActions(
-      run.isStepUnderWay() && !run.error ? "A step is under way." : run.findAutomaticObstacle(),
+      run.isStepUnderWay() && !run.error ? "A step is under way." : run.findStartObstacle(),
       createConfirmedButton("Run all steps", run.order.title, () => run.runAllSteps(), [explanation]),
     ),
     run.stopReason && createNote(`The run has stopped. ${run.stopReason}`),

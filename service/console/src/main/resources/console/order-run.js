@@ -1,7 +1,7 @@
 // Follows one switching order: its progress, the check of its remaining steps, and the command of its next step.
 
 import { encodePath, getResource, getUser } from "./api.js";
-import { CommandFlow, isOutstanding } from "./command-flow.js";
+import { CommandFlow, hasCompletedConflict, isOutstanding } from "./command-flow.js";
 import { findElement } from "./element-names.js";
 import { createPoller } from "./live-data.js";
 import { STUDY_OPTIONS } from "./step-report.js";
@@ -36,6 +36,8 @@ export class OrderRun {
   failedPermit = null;
   /** Whether `order` and `check` have awaited their update for more than `MAX_CHECK_DELAY_MS`. */
   isOutdated = false;
+  /** Whether `check` refuses a step beside a COMPLETED command, for which a run waits. */
+  isBlockedByDrive = false;
   isPageOpen = true;
   #loadStartTimeMs = Infinity;
   #driveWaitEndTimeMs = null;
@@ -101,6 +103,11 @@ export class OrderRun {
     return lacksOverride ? `Step ${this.stepNumber} needs an override.` : null;
   }
 
+  /** Returns why a run cannot start, or null. It may start by waiting for a drive. */
+  findStartObstacle() {
+    return this.isBlockedByDrive ? this.findServiceObstacle() : this.findAutomaticObstacle();
+  }
+
   runAllSteps() {
     if (!isStateCurrent()) {
       throw new Error("The run was not started, because the console has no current data.");
@@ -157,10 +164,14 @@ export class OrderRun {
 
   async #loadCheck() {
     try {
-      this.check = await getResource(`${this.path}/check`, STUDY_OPTIONS);
+      const check = await getResource(`${this.path}/check`, STUDY_OPTIONS);
+      this.isBlockedByDrive =
+        !check.report.executable && (await hasCompletedConflict(check.report.steps.at(-1).reasons));
+      this.check = check;
       this.error = null;
     } catch (error) {
       this.check = null;
+      this.isBlockedByDrive = false;
       this.error = error.message;
     }
     // The check of an ended order fails, or lacks the steps.
@@ -222,17 +233,22 @@ export class OrderRun {
     } else if (this.#hasStepFailed() || ["ISSUED", "IN_DOUBT"].includes(flow?.permit?.state)) {
       this.stopRunning(`Step ${this.stepNumber} has not completed.`);
     } else if (this.error || (!flow?.permit && this.findAutomaticObstacle())) {
-      this.stopRunning(this.findAutomaticObstacle());
+      if (!(this.isBlockedByDrive && this.#mayWaitForDrive())) {
+        this.stopRunning(this.findAutomaticObstacle());
+      }
     } else if (flow && !flow.decision) {
       await this.#dispatchStep(flow);
     }
   }
 
+  #mayWaitForDrive() {
+    this.#driveWaitEndTimeMs ??= performance.now() + MAX_DRIVE_WAIT_MS;
+    return performance.now() < this.#driveWaitEndTimeMs;
+  }
+
   /** Leaves the step to a later check while the drive of an earlier one blocks it. */
   async #dispatchStep(flow) {
-    this.#driveWaitEndTimeMs ??= performance.now() + MAX_DRIVE_WAIT_MS;
-    const mustWait =
-      this.check.permit && performance.now() < this.#driveWaitEndTimeMs && (await flow.isBlockedByCompletedCommand());
+    const mustWait = this.check.permit && this.#mayWaitForDrive() && (await flow.isBlockedByCompletedCommand());
     // The run may have been stopped during that request.
     if (!mustWait && this.isAutomatic) {
       this.#driveWaitEndTimeMs = null;

@@ -18,6 +18,7 @@ import io.interlock.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @ExtendWith(ClusterLogReporter.class)
 class SinglePointStepsTest {
-    private static final List<String> LINES = List.of("L1", "L2", "L3", "L4", "L5");
+    private static final List<String> LINES = List.of("L1", "L2", "L3", "L4", "L5", "L6", "L7", "L8");
 
     @TempDir
     private static Path directory;
@@ -51,6 +52,7 @@ class SinglePointStepsTest {
                     .addDisconnector(line + ".Q1", line + ".2", line + ".3", Position.CLOSED)
                     .addEarthingSwitch(line + ".Q8", line + ".2", Position.OPEN);
         }
+        List.of("L7", "L8").forEach(line -> network.addLoad(line + ".D", line + ".3"));
         cluster = TestCluster.start(
                 directory,
                 network.buildDefinition(),
@@ -99,14 +101,7 @@ class SinglePointStepsTest {
     @Test
     void waitsForTheDrivesOfEarlierCommandsBeforeTheFirstStep() throws IOException {
         Session session = cluster.openSession("operator1");
-        for (String device : List.of("L4.Q9", "L4.Q1", "L5.Q9", "L5.Q1")) {
-            session.awaitFieldResult(
-                            session.submitCommand(new Request.Command(device, device, Action.OPEN, false, null, true))
-                                    .join()
-                                    .permit()
-                                    .id())
-                    .join();
-        }
+        List.of("L4.Q9", "L4.Q1", "L5.Q9", "L5.Q1").forEach(device -> openDevice(session, device));
         String orderId = session.getOrders()
                 .createOrder("L5", listSteps("L5").subList(2, 3), false, List.of())
                 .join()
@@ -133,6 +128,59 @@ class SinglePointStepsTest {
 
             assertThat(browser.getScriptErrors()).isEmpty();
         }
+    }
+
+    @Test
+    void waitsForADriveThatAnotherOperatorStartsDuringTheRun() throws InterruptedException {
+        Session session = cluster.openSession("operator2");
+        List<ScheduleStep> steps = new ArrayList<>(listSteps("L6"));
+        steps.add(new ScheduleStep("L7.Q0", Action.CLOSE, false, null));
+        String orderId = session.getOrders()
+                .createOrder("L6", steps, false, List.of())
+                .join()
+                .id();
+        CompletableFuture<String> run = CompletableFuture.supplyAsync(
+                () -> Cli.runSuccessfully("orders", "run", orderId, "--cluster", directory));
+        waitUntil(() -> session.getOrders().getOrder(orderId).join().completedStepCount() >= 2);
+
+        // This drive must outlast that of step 2, for which the run is waiting.
+        Thread.sleep(8_000);
+        openDevice(session, "L7.Q9");
+
+        assertThat(run.join()).contains("4. CLOSE L7.Q0: COMPLETED");
+    }
+
+    @Test
+    void waitsInTheConsoleForTheDriveOfAnotherOperator() {
+        Session session = cluster.openSession("operator2");
+        String orderId = session.getOrders()
+                .createOrder("L8", List.of(new ScheduleStep("L8.Q0", Action.CLOSE, false, null)), false, List.of())
+                .join()
+                .id();
+        try (Browser browser = new Browser()) {
+            browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
+            browser.openPage("orders?id=" + orderId);
+            browser.clickButton("Start");
+            openDevice(session, "L8.Q9");
+            browser.waitForText("aside", "Step 1 is unsafe.");
+            assertThat(browser.executeScript("""
+                            return [...document.querySelectorAll('aside button:not([aria-disabled])')].map(button => button.textContent).join();
+                            """)).asString().contains("Run all steps");
+
+            browser.runAllSteps();
+        }
+
+        assertThat(session.getOrders().getOrder(orderId).join().completedStepCount())
+                .isEqualTo(1);
+    }
+
+    private static void openDevice(Session session, String device) {
+        session.awaitFieldResult(
+                        session.submitCommand(new Request.Command(device, device, Action.OPEN, false, null, true))
+                                .join()
+                                .permit()
+                                .id())
+                .join();
     }
 
     private static String createOrder(String line) {

@@ -123,12 +123,15 @@ public final class OrdersCommand extends SteppingCommand {
             @Option(names = "--override-justification", paramLabel = "TEXT", description = OVERRIDE_HELP) @Nullable
                     String justification) {
         return runWithSession(session -> {
-            waitForDrivesBeforeRun(
-                    session,
-                    () -> session.getOrders().checkOrder(orderId).join().report());
             boolean hasWaited = false;
             while (true) {
                 OrderCheck check = session.getOrders().checkOrder(orderId).join();
+                if (!isRunnable(check.report(), justification)) {
+                    waitForDrivesBeforeRun(
+                            session,
+                            () -> session.getOrders().checkOrder(orderId).join().report());
+                    check = session.getOrders().checkOrder(orderId).join();
+                }
                 if (!isRunnable(check.report(), justification)) {
                     return printCheck(check);
                 }
