@@ -62,7 +62,9 @@ public final class CircuitSearch {
     OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
         IntPredicate isOther = other -> other != device;
         for (int terminal : getTerminals(device).toArray()) {
-            IntSet zone = findUnprovenSourceZone(terminal, isOther);
+            IntSet zone = new IntLinkedOpenHashSet(findUnprovenSourceZone(terminal, isOther));
+            zone.addAll(findDeadSourceRegion(terminal, isOther.and(this::mayConduct)));
+            zone.addAll(findDeadSourceRegion(terminal, isOther.and(this::isClosed)));
             IntStream ends = IntStream.concat(
                     new UnsuppliedRegions(isOther)
                             .collectNodes(IntStream.of(terminal), false, passable -> {})
@@ -197,6 +199,14 @@ public final class CircuitSearch {
         return !isLive && zone.intStream().anyMatch(this::hasSource) ? zone : IntSet.of();
     }
 
+    /** Returns the nodes that {@code terminal} reaches, even through breakers, if they have a source, a dead sensor and no live one. */
+    private IntSet findDeadSourceRegion(int terminal, IntPredicate isPassable) {
+        IntSet region = new IntLinkedOpenHashSet();
+        boolean isDead = !searchNodes(terminal, isPassable, this::hasLiveSensor, region)
+                && region.intStream().anyMatch(node -> hasSensorReading(node, Reading.DEAD));
+        return isDead && region.intStream().anyMatch(this::hasSource) ? region : IntSet.of();
+    }
+
     /** An import may reduce a tie line to a source. Returns the breakers at such an end, except those of other circuits. */
     private IntStream findTieBreakers(IntSet zone) {
         return zone.intStream()
@@ -282,11 +292,14 @@ public final class CircuitSearch {
     }
 
     private boolean hasLiveSensor(int node) {
+        return hasSensorReading(node, Reading.LIVE);
+    }
+
+    private boolean hasSensorReading(int node, Reading reading) {
         IntList points = model.getShuntPoints(node);
         return !points.isEmpty()
                 && points.intStream()
-                        .anyMatch(
-                                point -> topology.getReading(point) == Reading.LIVE && !topology.isOutOfService(point));
+                        .anyMatch(point -> topology.getReading(point) == reading && !topology.isOutOfService(point));
     }
 
     private boolean isClosed(int device) {
