@@ -10,4 +10,7 @@ import java.util.List;
  */
 @SinceLevel(2)
 public record SwitchRelease(String user, boolean withdrawn, List<String> devices, List<String> skipped)
-        implements Resource {}
+        implements Resource {
+    /** The {@code user} of the withdrawal that follows a restore. */
+    public static final String RESTORE_USER = "the restore";
+}

@@ -27,8 +27,6 @@ import java.util.stream.IntStream;
 
 /** Decides the release of tripped and switched-off devices for use by plans. */
 final class ReleaseDecider {
-    private static final String RESTORE_USER = "the restore";
-
     private ReleaseDecider() {}
 
     /**
@@ -49,7 +47,8 @@ final class ReleaseDecider {
                 .toList();
         Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");
         Receipt receipt = new Receipt(
-                new Submission(RESTORE_USER, request), new SwitchRelease(RESTORE_USER, true, devices, List.of()));
+                new Submission(SwitchRelease.RESTORE_USER, request),
+                new SwitchRelease(SwitchRelease.RESTORE_USER, true, devices, List.of()));
         return devices.isEmpty() ? Optional.empty() : Optional.of(new EntryContent.Answer(receipt, null));
     }
 
@@ -87,7 +86,11 @@ final class ReleaseDecider {
             DecisionContext.requireAuthority(
                     user, List.of(model.getSwitch(device).station()));
             Movement movement = state.findLastMovement(device);
-            boolean isCurrent = state.findOpenSwitch(device) != null
+            // A withdrawal outlasts a close without a permit, and only a release can then end it.
+            boolean endsWithdrawal = !request.withdraw()
+                    && state.getFormatLevel() >= OrderTable.CIRCUIT_TRIP_LEVEL
+                    && state.getOrders().getMark(id).withdrawal() != null;
+            boolean isCurrent = (state.findOpenSwitch(device) != null || endsWithdrawal)
                     && (movement == null || movement.networkVersion() <= seenVersion)
                     && (request.withdraw() || state.getOrders().getMark(id).withdrawalVersion() <= seenVersion);
             (isCurrent ? accepted : skipped).add(id);

@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -236,11 +241,53 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
+    void refusesToEnergizeATrippedTieLineThroughADeadBusbar() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus1")
+                .addBreaker("A1", "bus1", "tie", Position.CLOSED)
+                .addBreaker("A2", "bus2", "tie", Position.CLOSED)
+                .addBreaker("C", "bus1", "bus2", Position.OPEN)
+                .addSensor("V1", "bus1")
+                .addSensor("V", "bus2")
+                .addLine("T", "tie", "far")
+                .addSource("neighbor", "far")
+                .buildDefinition());
+        int coupler = interlock.getState().getModel().getPoints().requireIndex("C");
+        interlock.changePoint("V1", PointValue.LIVE);
+        interlock.changePoint("A1", PointValue.OPEN);
+
+        interlock.changePoint("V", PointValue.DEAD);
+        assertThat(OrderRules.findCloseObstacle(interlock.getState(), coupler)).contains("A1 at A has tripped");
+
+        interlock.changePoint("V", PointValue.LIVE);
+        assertThat(OrderRules.findCloseObstacle(interlock.getState(), coupler)).isNull();
+    }
+
+    @Test
     void rejectsAWithdrawalThatTheFormatLevelCannotStore() {
         interlock = createInterlock(2);
         interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
 
         assertThatThrownBy(() -> submitRelease("Q1", true, null)).hasMessageContaining("every replica is upgraded");
+    }
+
+    @Test
+    void forgetsAWithdrawalThatALeaderOfFormatLevel2HasAccepted() {
+        interlock = createInterlock(2);
+        interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
+        submitRelease("Q1", false, null);
+        Request request = new Request.ReleaseSwitches(null, List.of("Q1"), true, null, "conductor down");
+        Receipt receipt =
+                new Receipt(new Submission("bob", request), new SwitchRelease("bob", true, List.of("Q1"), List.of()));
+        interlock.getDecider().decideReport(new EntryContent.Answer(receipt, null));
+        interlock.getDecider().decideUpgrade(4);
+
+        OpenSwitch opening = interlock
+                .getState()
+                .findOpenSwitch(interlock.getState().getModel().getPoints().requireIndex("Q1"));
+        assertThat(opening.isUnreleasedTrip()).isTrue();
+        KnownBugs.expectFailure(
+                "operations-5", () -> assertThat(opening.withdrawal()).isNotNull());
     }
 
     @Test

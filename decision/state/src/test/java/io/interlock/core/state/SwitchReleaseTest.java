@@ -143,6 +143,45 @@ class SwitchReleaseTest {
     }
 
     @Test
+    void endsOnlyTheWithdrawalOfARestoreAtABreakerThatItFindsClosed() {
+        for (String device : List.of("A0", "B0")) {
+            interlock.executeInField(interlock.requestAndDispatch(device, Action.OPEN));
+            interlock.submitRequest(
+                    "alice",
+                    new Request.OrderRequest.CreateOrder(
+                            null,
+                            "Return",
+                            List.of(new OrderStep(device, Action.CLOSE, false, null)),
+                            false,
+                            List.of()));
+        }
+        submitRelease("alice", true, null, "B0");
+        List.of("A0", "B0").forEach(device -> interlock.createChangeReport(device, PointValue.CLOSED));
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        interlock.connectStations();
+
+        List.of("A0", "B0").forEach(device -> interlock.changePoint(device, PointValue.OPEN));
+
+        assertThat(findOpenSwitch("A0").withdrawal()).isNull();
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+        assertThat(findOpenSwitch("B0").withdrawal().user()).isEqualTo("alice");
+    }
+
+    @Test
+    void endsTheWithdrawalOfALocallyClosedBreakerWithoutReleasingItsNextTrip() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        submitRelease("alice", true, null, "A0");
+        interlock.changePoint("A0", PointValue.CLOSED);
+
+        assertThat(((SwitchRelease) submitRelease("alice", false, null, "A0", "B0")).devices())
+                .containsExactly("A0");
+
+        interlock.changePoint("A0", PointValue.OPEN);
+        assertThat(findOpenSwitch("A0").withdrawal()).isNull();
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+    }
+
+    @Test
     void needsAReleaseAfterARestoreForANormallyOpenBreakerThatAStoredOrderMayHaveClosed() {
         TestInterlock tie = new TestInterlock(new TestNetworkBuilder()
                 .addBreaker("Q0", "a", "b", Position.OPEN)

@@ -527,6 +527,7 @@ class ClientCommandsTest {
         assertThat(runCommand(2, "replay show --at yesterday")).contains("\"at\" is \"yesterday\"");
         assertThat(runCommand(0, "journal --device S20.33.F1.Q0 --kind tag,decision"))
                 .containsSubsequence("ADDED", "operator1", "REFUSED", "operator2", "REMOVED");
+        assertThat(runCommand(0, "journal --by the\u00a0restore")).doesNotContain("operator1");
         assertThat(runCommand(0, "journal --station S20 --event removed"))
                 .contains("painting")
                 .hasLineCount(2);

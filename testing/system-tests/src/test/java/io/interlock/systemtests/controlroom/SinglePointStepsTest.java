@@ -164,7 +164,7 @@ class SinglePointStepsTest {
             openDevice(session, "L8.Q9");
             browser.waitForText("aside", "Step 1 is unsafe.");
             assertThat(browser.executeScript("""
-                            return [...document.querySelectorAll('aside button:not([aria-disabled])')].map(button => button.textContent).join();
+                            return [...document.querySelectorAll('aside button:enabled')].map(button => button.textContent).join();
                             """)).asString().contains("Run all steps");
 
             browser.runAllSteps();

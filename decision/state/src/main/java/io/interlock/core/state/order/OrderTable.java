@@ -32,7 +32,7 @@ public final class OrderTable {
     public static final int EVENT_LEVEL = 3;
 
     /** The first format level at which every trip that concerns an order stops it, and a withdrawal has a version. */
-    static final int CIRCUIT_TRIP_LEVEL = 4;
+    public static final int CIRCUIT_TRIP_LEVEL = 4;
 
     private static final int MAX_ENDED_ORDER_COUNT = 1_000;
 

@@ -11,6 +11,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.PermitTable;
@@ -135,11 +136,18 @@ public final class OrderTracker {
     private void applyMovement(Movement movement) {
         SwitchMark mark = table.getMark(movement.device());
         // An auto-reclose or a trip is no evidence that the cause of a withdrawal has ended.
-        if (mark.withdrawal() != null && movement.user() != null) {
+        if (mark.withdrawal() != null && (movement.user() != null || endsPossibleTrip(movement, mark.withdrawal()))) {
             table.storeMark(mark.withWithdrawal(null, 0));
         }
         table.getStepIndices(movement.device())
                 .forEach((id, indices) -> getProgress(id).applyMovement(movement, indices));
+    }
+
+    /** The withdrawal of a restore stands for a trip that may have been lost, so it ends as a trip does. */
+    private boolean endsPossibleTrip(Movement movement, OpenSwitch.Withdrawal withdrawal) {
+        return isAtCircuitTripLevel()
+                && movement.action() == Action.CLOSE
+                && withdrawal.user().equals(SwitchRelease.RESTORE_USER);
     }
 
     /** A close onto a fault can trip a breaker that is not in the order. */

@@ -6,6 +6,7 @@ import io.interlock.archive.Archive;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.core.NameKeys;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.User;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
@@ -116,8 +117,7 @@ record NameFilters(
             String key = NameKeys.normalizeName(text);
             return state.findUser(text) != null
                     ? text
-                    : state.getUsers().stream()
-                            .map(User::name)
+                    : Stream.concat(state.getUsers().stream().map(User::name), Stream.of(SwitchRelease.RESTORE_USER))
                             .filter(name -> NameKeys.normalizeName(name).equals(key))
                             .reduce((first, second) -> {
                                 throw RejectedException.createInvalid("User '%s' is ambiguous: it matches '%s' and '%s'"
