@@ -162,10 +162,10 @@ class SinglePointStepsTest {
             browser.openPage("orders?id=" + orderId);
             browser.clickButton("Start");
             openDevice(session, "L8.Q9");
-            browser.waitForText("aside", "Step 1 is unsafe.");
-            assertThat(browser.executeScript("""
-                            return [...document.querySelectorAll('aside button:enabled')].map(button => button.textContent).join();
-                            """)).asString().contains("Run all steps");
+            waitUntil(() -> (boolean) browser.executeScript("""
+                    return document.querySelector('aside').textContent.includes('Step 1 is unsafe.')
+                        && [...document.querySelectorAll('aside button:enabled')].some(button => button.textContent === 'Run all steps…');
+                    """));
 
             browser.runAllSteps();
         }
