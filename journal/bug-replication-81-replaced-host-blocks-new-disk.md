@@ -11,7 +11,7 @@ empty disk is neither.
 **Fix.** A process whose hello names the registered address also displaces a former voter at another address
 (`PeerNetwork.isReplacedByAddress`). That voter keeps the session if it is ahead of this log, whose addresses may then be rolled back.
 
-**Still open.** A hello of 3.1.0 has no address, so a new disk on that release gets in only once the old host stops.
+A hello of 3.1.0 has no address, so a new disk on that release is [found by dialing](bug-core-105-replaced-hosts-keep-sessions.md).
 
 **Cost.** None.
 

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas and links that deliver heartbeats, but little else. */
@@ -156,18 +158,181 @@ class DegradedReplicaTest {
         assertThat(oldHost.isReady()).isFalse();
     }
 
-    /** Moves r3 to the address r3:7001 with an empty disk, then starts and returns its old host. */
-    private SimulatedLogMember replaceAndRestartHost() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "r3:7000", "r3:7001", "r3:7000 r3:7001"})
+    void ignoresAReplacedHostWithAnEmptyDisk(String legacyAddresses) {
+        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+        replaceHost("r3");
+        SimulatedLogMember oldHost = startOldHost("r3", new SimulatedStorage(1));
+
+        for (String id : List.of("r3", "r2", "r1", "r3")) {
+            cluster.runForMs(500);
+            cluster.crashReplica(id);
+            cluster.runForMs(1_000);
+            cluster.startReplica(id, id.equals("r3") ? "r3:7001" : SimulatedLogCluster.formatAddress(id));
+            cluster.waitUntil(() -> cluster.listLiveReplicas().stream().allMatch(SimulatedLogMember::isClean));
+            assertThat(oldHost.log.getStatus().lastIndex()).isZero();
+        }
+    }
+
+    @Test
+    void connectsTwoSuccessorsThatEachReachTheOldHostOfTheOther() {
+        SimulatedStorage secondDisk = replaceHost("r2");
+        SimulatedStorage thirdDisk = replaceHost("r3");
+        startOldHost("r2", secondDisk);
+        startOldHost("r3", thirdDisk);
+        cluster.crashReplica("r2");
+        cluster.getDisk("r2").replaceFiles(Map.of());
+        cluster.runForMs(1_000);
+        cluster.startReplica("r2", "r2:7001");
+        cluster.awaitConvergence();
+        cluster.runForMs(1_000);
+
+        cluster.crashReplica("r1");
+        cluster.runForMs(100);
+
+        cluster.awaitConvergence();
+    }
+
+    /** The successor has the longest log, and is elected only if it sees that the disk of r1 is empty. */
+    @ParameterizedTest
+    @CsvSource({"r3:7000 r3:7001, false", "r3:7000, false", "r3:7001, false", "'', true"})
+    void connectsAnEmptyReplicaToTheSuccessorOfAReplacedHost(String legacyAddresses, boolean isOldDiskEmpty) {
+        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+        SimulatedStorage oldDisk = replaceHost("r3");
+        startOldHost("r3", isOldDiskEmpty ? new SimulatedStorage(1) : oldDisk);
+        cluster.crashReplica("r2");
+        cluster.runForMs(500);
+        cluster.crashAll();
+        cluster.getDisk("r1").replaceFiles(Map.of());
+        cluster.startReplica("r1");
+        cluster.runForMs(500);
+
+        cluster.startReplica("r3", "r3:7001");
+        cluster.startReplica("r2");
+
+        cluster.awaitConvergence();
+    }
+
+    /** Only r3 has the last commits, so r1 and r2 must wait for it. */
+    @ParameterizedTest
+    @CsvSource({"'', false", "r3:7000, false", "'', true", "r3:7000, true"})
+    void formsNoRecoveryQuorumBecauseOfAReplacedHost(String legacyAddress, boolean isOldDiskEmpty) {
+        cluster.legacyAddresses = List.of(legacyAddress);
+        SimulatedStorage oldDisk = replaceHost("r3");
+        startOldHost("r3", isOldDiskEmpty ? new SimulatedStorage(1) : oldDisk);
+        cluster.runForMs(500);
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        cluster.crashReplica("r2");
+        cluster.runForMs(500);
+        cluster.crashAll();
+        cluster.getDisk("r1").replaceFiles(oldImage);
+        List.of("r1", "r2").forEach(cluster::startReplica);
+
+        cluster.assertNoProgress();
+
+        cluster.startReplica("r3", "r3:7001");
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void recoversWithANewHostThatIsNotRegisteredYet() {
+        cluster.crashAll();
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        List.of("r1", "r2").forEach(cluster::startReplica);
+        cluster.startReplica("r3", "r3:7001");
+        cluster.waitUntil(() -> cluster.findLeader().isPresent());
+        cluster.runForMs(100);
+
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", "r3:7001"));
+
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void recoversWithAThirdHostThatNamesTheRegisteredAddress() {
+        replaceHost("r3");
+        cluster.crashAll();
+        List.of("r1", "r2").forEach(cluster::startReplica);
+        var settings = ReplicationSettings.of(
+                "r3", "r3:7002", new TreeMap<>(Map.of("r1", "r1:7000", "r2", "r2:7000", "r3", "r3:7001")));
+
+        cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+    }
+
+    @Test
+    void admitsOnlyTheRegisteredHostAfterARemoval() {
+        cluster.runForMs(500);
         cluster.crashReplica("r3");
+        cluster.awaitSuccess(leader.log.removeMember("r3"));
         SimulatedStorage oldDisk = new SimulatedStorage(1);
         oldDisk.replaceFiles(cluster.getDisk("r3").copyFiles());
-        cluster.getDisk("r3").replaceFiles(Map.of());
-        cluster.startReplica("r3", "r3:7001");
+        SimulatedLogMember oldHost = startOldHost("r3", oldDisk);
+        cluster.runForMs(500);
         cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
+        cluster.runForMs(500);
+        cluster.getDisk("r3").replaceFiles(Map.of());
+
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+
+        assertThat(oldHost.isReady()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"r3:7000 r3:7001", "r3:7000", "r3:7001"})
+    void connectsAnEmptyReplicaToALeaderWhoseOldHostRuns(String legacyAddresses) {
+        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+        replaceAndRestartHost();
+        cluster.runForMs(500);
+        cluster.awaitSuccess(leader.log.transferLeadershipTo("r3"));
+        cluster.runForMs(500);
+        cluster.crashReplica("r1");
+        cluster.getDisk("r1").replaceFiles(Map.of());
+
+        cluster.waitUntil(cluster.startReplica("r1")::isClean);
+    }
+
+    @Test
+    void admitsANewDiskAfterTheWholeClusterHasChangedHosts() {
+        cluster.crashAll();
+        cluster.seedAddresses.replaceAll((id, address) -> id + ":7001");
+        cluster.seedAddresses.forEach(cluster::startReplica);
         cluster.awaitConvergence();
+        cluster.crashReplica("r3");
+        cluster.getDisk("r3").replaceFiles(Map.of());
+
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+    }
+
+    @Test
+    void admitsANewDiskWhoseConfigurationHasAnotherNameForTheRegisteredAddress() {
+        cluster.crashReplica("r3");
+        var settings = ReplicationSettings.of("r3", "r3:7000", Map.of("r1", "r1:7000", "r3", "alias:7000"));
+
+        cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+    }
+
+    /** Moves r3 to the address r3:7001 with an empty disk, then starts and returns its old host. */
+    private SimulatedLogMember replaceAndRestartHost() {
+        return startOldHost("r3", replaceHost("r3"));
+    }
+
+    /** Moves the replica {@code id} to port 7001 with an empty disk, and returns the disk of its old host. */
+    private SimulatedStorage replaceHost(String id) {
+        cluster.crashReplica(id);
+        SimulatedStorage oldDisk = new SimulatedStorage(1);
+        oldDisk.replaceFiles(cluster.getDisk(id).copyFiles());
+        cluster.getDisk(id).replaceFiles(Map.of());
+        cluster.startReplica(id, id + ":7001");
+        cluster.awaitSuccess(leader.log.addMember(id, id + ":7001"));
+        cluster.awaitConvergence();
+        return oldDisk;
+    }
+
+    private SimulatedLogMember startOldHost(String id, SimulatedStorage disk) {
         return new SimulatedLogMember(
                 cluster,
-                ReplicationSettings.of("r3", "r3:7000", Map.of("r1", "r1:7000", "r2", "r2:7000", "r3", "r3:7000")),
-                oldDisk);
+                ReplicationSettings.of(id, SimulatedLogCluster.formatAddress(id), new TreeMap<>(cluster.seedAddresses)),
+                disk);
     }
 }

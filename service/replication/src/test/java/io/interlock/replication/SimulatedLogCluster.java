@@ -24,7 +24,7 @@ final class SimulatedLogCluster {
     final CommitHistory history = new CommitHistory();
     final Map<String, SimulatedLogMember> replicas = new TreeMap<>();
     private final Map<String, SimulatedStorage> disks = new TreeMap<>();
-    private final Map<String, String> seedAddresses = new TreeMap<>();
+    final Map<String, String> seedAddresses = new TreeMap<>();
 
     int leaderTimeoutMs = ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS;
     int snapshotIntervalEntries = 200;

@@ -137,13 +137,12 @@ final class MembershipChanges {
         return membership;
     }
 
-    /** A former voter at another address than the registered one must not replace its successor while that restarts. */
+    /**
+     * A disk at another address than the registered one may be that of a replaced host. The exception is a new disk in a
+     * cluster that has changed hosts as a whole, whose registered addresses identify nothing.
+     */
     private boolean isReplacedHost(Peer peer) {
-        String replicaId = peer.getMemberId().replicaId();
-        return peer.getState().hasBeenVoter()
-                && raft.getMembership().findVoter(replicaId).isPresent()
-                && !peer.getAddress()
-                        .equals(raft.getLog().getCluster().addresses().get(replicaId));
+        return !network.isAtRegisteredAddress(peer) && (peer.getState().hasBeenVoter() || !network.hasMovedWith(peer));
     }
 
     /** A disk can fail just before a removal is accepted. The removed replica then votes until the others can commit. */

@@ -173,8 +173,13 @@ final class Quorums {
             return false;
         }
         PeerState state = peer.getState();
+        // A replaced host proves nothing about the disk of its successor, but an initial disk is no successor.
+        boolean isRegistered = network.isAtRegisteredAddress(peer);
         if (!state.hasBeenVoter()) {
-            return true;
+            return isRegistered || member.diskId() == MemberId.INITIAL_DISK_ID || network.hasMovedWith(peer);
+        }
+        if (!isRegistered) {
+            return false;
         }
         LogPosition lastPosition = raft.getLog().getLastPosition();
         if (state.log() != null) {

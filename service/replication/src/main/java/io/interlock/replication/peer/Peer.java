@@ -9,8 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +40,10 @@ public final class Peer {
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
-    private String address;
+    /** The address in the peer's own configuration, which 3.1.0 does not send, and those at which it was dialed. */
+    private final Set<String> addresses = new HashSet<>();
+
+    private long ageTicks;
     private long bulkQueueBytes;
     private int bulkOffset;
     private boolean isChunkScheduled;
@@ -52,7 +58,7 @@ public final class Peer {
 
     Peer(String replicaId, PeerFrame.Hello hello, EventLoop loop) {
         this.memberId = new MemberId(replicaId, hello.diskId());
-        this.address = hello.address();
+        this.addresses.add(hello.address());
         this.bootNonce = hello.bootNonce();
         this.acceptsCopies = hello.acceptsCopies();
         this.loop = loop;
@@ -62,9 +68,12 @@ public final class Peer {
         return memberId;
     }
 
-    /** Returns the address in the peer's own configuration, or else a registered one that reached it, or an empty string. */
-    public String getAddress() {
-        return address;
+    boolean hasAddress(@Nullable String address) {
+        return addresses.contains(address);
+    }
+
+    long getAgeTicks() {
+        return ageTicks;
     }
 
     public long getBootNonce() {
@@ -134,11 +143,9 @@ public final class Peer {
                 && hello.lastPosition().isAfter(state.log().lastPosition());
     }
 
-    /** Records that dialing {@code registeredAddress} has reached this process. */
-    void confirmAddress(String registeredAddress) {
-        if (address.isEmpty()) {
-            address = registeredAddress;
-        }
+    /** Records that dialing {@code dialedAddress} has reached this process. */
+    void confirmAddress(String dialedAddress) {
+        addresses.add(dialedAddress);
     }
 
     boolean hasChannel(PeerFrame.Channel channel) {
@@ -152,6 +159,7 @@ public final class Peer {
     }
 
     void onTick() {
+        ageTicks++;
         silentTicks++;
         controlIdleTicks++;
         remainingCopyTicks--;

@@ -14,6 +14,8 @@ final class PeerConnection implements ConnectionHandler {
 
     private final PeerNetwork network;
     private final PeerListener listener;
+    /** Null on an accepted connection. */
+    private final @Nullable String dialedAddress;
     /** Chosen by the side that dials, so null on an accepted connection until its first frame. */
     private PeerFrame.@Nullable Channel channel;
 
@@ -23,7 +25,12 @@ final class PeerConnection implements ConnectionHandler {
     private int idleTicks;
     private ChunkedPayload payload = new ChunkedPayload();
 
-    PeerConnection(PeerNetwork network, PeerListener listener, PeerFrame.@Nullable Channel channel) {
+    PeerConnection(
+            PeerNetwork network,
+            PeerListener listener,
+            PeerFrame.@Nullable Channel channel,
+            @Nullable String dialedAddress) {
+        this.dialedAddress = dialedAddress;
         this.network = network;
         this.listener = listener;
         this.channel = channel;
@@ -95,12 +102,6 @@ final class PeerConnection implements ConnectionHandler {
         }
     }
 
-    /** Returns the session that the connection has joined, or null. */
-    @Nullable
-    Peer getPeer() {
-        return peer;
-    }
-
     boolean isClosed() {
         return closeReason != null;
     }
@@ -132,7 +133,7 @@ final class PeerConnection implements ConnectionHandler {
         if (!network.checkIncarnation(identity.id(), hello.incarnation())) {
             close("the peer belongs to incarnation " + hello.incarnation());
         } else if (peer == null) {
-            peer = network.attachConnection(identity.id(), hello, openConnection);
+            peer = network.attachConnection(identity.id(), hello, openConnection, dialedAddress);
             if (peer == null) {
                 close("another running process has the replica id " + identity.id());
             }

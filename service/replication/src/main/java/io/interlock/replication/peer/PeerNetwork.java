@@ -64,7 +64,7 @@ public final class PeerNetwork {
     }
 
     public void start() {
-        acceptor = network.listen(loop, settings.listenAddress(), FRAMING, () -> createConnection(null));
+        acceptor = network.listen(loop, settings.listenAddress(), FRAMING, () -> createConnection(null, null));
         dialMissingPeers();
     }
 
@@ -93,6 +93,20 @@ public final class PeerNetwork {
     public @Nullable Peer findMember(MemberId member) {
         Peer peer = findReplica(member.replicaId());
         return peer != null && peer.getMemberId().equals(member) ? peer : null;
+    }
+
+    /** Returns whether {@code peer} names the registered address of its id as its own, or was dialed at it. */
+    public boolean isAtRegisteredAddress(Peer peer) {
+        return peer.hasAddress(addresses.get(peer.getMemberId().replicaId()));
+    }
+
+    /** Returns whether this replica and {@code peer} have both moved to the seed addresses without registering them. */
+    public boolean hasMovedWith(Peer peer) {
+        Map<String, String> seeds = settings.seedAddresses();
+        String ownAddress = seeds.get(settings.replicaId());
+        return ownAddress != null
+                && !ownAddress.equals(addresses.get(settings.replicaId()))
+                && peer.hasAddress(seeds.get(peer.getMemberId().replicaId()));
     }
 
     public List<Peer> listPeers() {
@@ -137,7 +151,8 @@ public final class PeerNetwork {
 
     /** Adds {@code connection} to its session, or returns null if a different live process has {@code replicaId}. */
     @Nullable
-    Peer attachConnection(String replicaId, PeerFrame.Hello hello, Connection connection) {
+    Peer attachConnection(
+            String replicaId, PeerFrame.Hello hello, Connection connection, @Nullable String dialedAddress) {
         Peer previous = peers.get(replicaId);
         if (replicaId.equals(settings.replicaId())) {
             return null;
@@ -146,12 +161,16 @@ public final class PeerNetwork {
             if (previous.isResponsive()
                     && !previous.isSupersededBy(hello)
                     && !isReplacedInLog(previous, hello)
-                    && !isReplacedByAddress(previous, hello)) {
+                    && !isReplacedByAddress(previous, hello, dialedAddress)
+                    && !isRotationDue(previous, hello)) {
                 return null;
             }
             closePeer(previous, "the peer has restarted or was replaced");
         }
         Peer peer = peers.computeIfAbsent(replicaId, id -> new Peer(id, hello, loop));
+        if (dialedAddress != null) {
+            peer.confirmAddress(dialedAddress);
+        }
         boolean wasOpen = peer.isOpen();
         peer.addConnection(hello.channel(), connection);
         if (!wasOpen && peer.isOpen()) {
@@ -168,23 +187,40 @@ public final class PeerNetwork {
     private boolean isReplacedInLog(Peer previous, PeerFrame.Hello hello) {
         PeerState state = previous.getState();
         return (state.log() == null || hello.lastPosition().equals(LogPosition.ORIGIN))
-                && isFormerVoter(previous)
+                && state.hasBeenVoter()
+                && isOutdatedNonMember(previous)
                 && membership
                         .voters()
                         .contains(new MemberId(previous.getMemberId().replicaId(), hello.diskId()));
     }
 
-    /** A new disk has no log that could supersede a replaced host, so only the registered address identifies it. */
-    private boolean isReplacedByAddress(Peer previous, PeerFrame.Hello hello) {
-        return hello.address().equals(addresses.get(previous.getMemberId().replicaId()))
-                && !hello.address().equals(previous.getAddress())
-                && isFormerVoter(previous);
+    /** Logs do not order two disks of which one is new, so only the registered address identifies the successor. */
+    private boolean isReplacedByAddress(Peer previous, PeerFrame.Hello hello, @Nullable String dialedAddress) {
+        String address = addresses.get(previous.getMemberId().replicaId());
+        return address != null
+                && lastPosition.get().index() > 0
+                && (address.equals(hello.address()) || address.equals(dialedAddress))
+                && !previous.hasAddress(address)
+                && isOutdatedNonMember(previous);
     }
 
-    /** Returns false if {@code peer} is ahead of this log, whose configuration may then be rolled back. */
-    private boolean isFormerVoter(Peer peer) {
-        PeerState state = peer.getState();
-        return state.hasBeenVoter() && !state.isAheadOf(lastPosition.get()) && !membership.contains(peer.getMemberId());
+    /**
+     * An empty replica has no configuration, and its seed addresses may name a replaced host. An election may need its
+     * session with the successor, so two disks of one id alternate until one of them has a leader.
+     */
+    private boolean isRotationDue(Peer previous, PeerFrame.Hello hello) {
+        return lastPosition.get().index() == 0
+                && hello.diskId() != previous.getMemberId().diskId()
+                && !previous.getState().isLeader()
+                && !previous.getState().hasLeader()
+                && previous.getAgeTicks() >= Ticks.SESSION_ROTATION_INTERVAL;
+    }
+
+    /** Returns false if {@code peer} may be ahead of this log, whose configuration may then be rolled back. */
+    private boolean isOutdatedNonMember(Peer peer) {
+        return peer.hasState()
+                && !peer.getState().isAheadOf(lastPosition.get())
+                && !membership.contains(peer.getMemberId());
     }
 
     void closePeer(Peer peer, String reason) {
@@ -212,20 +248,11 @@ public final class PeerNetwork {
                             replicaId, settings.seedAddresses().getOrDefault(replicaId, address), channel));
                 }
             }
-            if (peer != null && peer.getAddress().isEmpty() && !membership.contains(peer.getMemberId())) {
-                verifyAddress(peer, new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
+            if (peer != null && !peer.hasAddress(address) && !membership.contains(peer.getMemberId())) {
+                // This reaches either the same process, which confirms its address, or its successor.
+                dialTarget(new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
             }
         });
-    }
-
-    /** A peer of a release up to 3.1.0 does not tell its address, so only a dialed connection shows it at {@code target}. */
-    private void verifyAddress(Peer peer, DialTarget target) {
-        PeerConnection connection = dialedConnections.get(target);
-        if (connection != null && peer.equals(connection.getPeer())) {
-            peer.confirmAddress(target.address());
-        } else {
-            dialTarget(target);
-        }
     }
 
     private void logNewFailure(DialTarget target, PeerConnection connection) {
@@ -239,15 +266,15 @@ public final class PeerNetwork {
 
     private void dialTarget(DialTarget target) {
         if (!dialedConnections.containsKey(target)) {
-            PeerConnection connection = createConnection(target.channel());
+            PeerConnection connection = createConnection(target.channel(), target.address());
             dialedConnections.put(target, connection);
             Identity expectedPeer = new Identity(Identity.Role.REPLICA, target.replicaId());
             network.connect(loop, target.address(), expectedPeer, FRAMING, connection);
         }
     }
 
-    private PeerConnection createConnection(PeerFrame.@Nullable Channel channel) {
-        PeerConnection connection = new PeerConnection(this, listener, channel);
+    private PeerConnection createConnection(PeerFrame.@Nullable Channel channel, @Nullable String dialedAddress) {
+        PeerConnection connection = new PeerConnection(this, listener, channel, dialedAddress);
         connections.add(connection);
         return connection;
     }

@@ -44,6 +44,9 @@ public final class Ticks {
     /** How long the application loop of a leader may run no task before the leadership is transferred. */
     public static final int APPLICATION_TIMEOUT = 200;
 
+    /** How long an empty replica keeps a session with a leaderless peer from another disk of that id. Covers an election. */
+    public static final int SESSION_ROTATION_INTERVAL = 200;
+
     public static final int TRANSFER_TIMEOUT = 30;
     public static final int READ_TIMEOUT = 100;
     public static final int RECONNECT_INTERVAL = 20;
