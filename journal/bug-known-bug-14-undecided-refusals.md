@@ -67,7 +67,7 @@ The worst of `french-like` fell from 830,175 to 806,182. The six other traces, a
 
 - **Five requests stay undecided** (`WorkGateTest.leavesRequestsUndecided`). Each closes a switch, and the longer regions do not exclude a dispatched close
   at a silent station under `DISCONNECTOR_IN_TRAVEL`. With 8 million steps the prover found neither a proof nor a violating world, so we do not know whether they are safe.
-  The search for the permit's own proof decides none of them.
+  A search for the permit's own proof decides none of them, even with 4 million steps.
 - **The timeout of a repeated search has no step limit,** because `Search.hasEnded` stays true. It was left: an attempt after an ended search checks its hints
   without a limit anyway, so a limit here would add undecided refusals and leave the longest stall as it is. This is from reading, and has no test.
 - **At a work limit, the verdict can still depend on earlier requests** (known bug 30). A cached proof costs one check, so it decides a claim whose search would reach the limit.
