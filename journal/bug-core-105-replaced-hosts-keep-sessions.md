@@ -31,3 +31,5 @@ at its `peers` entry for that id. An old host that names the registered address 
 `connectsTwoSuccessorsThatEachReachTheOldHostOfTheOther`, `connectsAnEmptyReplicaToTheSuccessorOfAReplacedHost`,
 `connectsAnEmptyReplicaToALeaderWhoseOldHostRuns` and `admitsOnlyTheRegisteredHostAfterARemoval`. The controls are
 `admitsANewDiskAfterTheWholeClusterHasChangedHosts` and `admitsANewDiskWhoseConfigurationHasAnotherNameForTheRegisteredAddress`.
+
+**Rerun.** The four scripts, `--restart-others` and their controls held on a real cluster, in one run each.
