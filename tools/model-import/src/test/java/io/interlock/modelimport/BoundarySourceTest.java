@@ -129,6 +129,27 @@ class BoundarySourceTest extends ImportTestBase {
         assertXmlRefused(buildSharedGroundBehindBreaker(sourceClass), "'Q8'", "'Q52'", "kind");
     }
 
+    @Test
+    void rejectsUnconfirmedSharedGroundWithALoadBreakSwitch() {
+        document.addStation("C", "c1", "c2", "c3", "g")
+                .addEquipment("ExternalNetworkInjection", "infeed", "c1")
+                .addSwitch("Breaker", "Q1", false, "c1", "c2")
+                .addSwitch("Disconnector", "Q9", false, "c2", "c3")
+                .addEquipment("EnergyConsumer", "E", "c3")
+                .addSwitch("LoadBreakSwitch", "Q8", true, "c2", "g")
+                .addSwitch("Disconnector", "Q52", true, "c3", "g")
+                .addEquipment("Ground", "earth", "g");
+
+        assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
+        assertThat(importWithOverlay(document.buildXml(), "kind,Q8,,EARTHING_SWITCH", "kind,Q52,,EARTHING_SWITCH")
+                        .model()
+                        .getDefinition()
+                        .switches())
+                .filteredOn(device -> device.kind() == SwitchKind.EARTHING_SWITCH)
+                .extracting(Switch::id)
+                .containsExactly("Q8", "Q52");
+    }
+
     private String buildSharedGroundBehindBreaker(String sourceClass) {
         return document.addStation("C", "c1", "c2", "c3", "g")
                 .addEquipment(sourceClass, "infeed", "c1")

@@ -24,7 +24,7 @@ final class EarthDetector {
         DEAD_END,
         /** A {@link #JUNCTION} without an earth that is named like the earth, and was not live. */
         NAMED_JUNCTION,
-        /** It holds only disconnectors, and may be either a conductor or the earth. */
+        /** It holds only disconnectors, or an earth and no breaker, and may be either a conductor or the earth. */
         JUNCTION,
         NONE
     }
@@ -69,11 +69,15 @@ final class EarthDetector {
         if (declaredCount == switches.size()) {
             return Evidence.DECLARED;
         }
+        // An earthing switch with a making capacity may be exported as a load-break switch.
+        if (hasEarth && switches.stream().noneMatch(item -> item.role() == EquipmentRole.BREAKER)) {
+            return Evidence.JUNCTION;
+        }
         // The earth cannot have been live when the export was made. Evidence to the contrary needs a confirmation.
         if (liveNodes.contains(node)) {
             boolean isNormallyOpenEnd =
                     switches.size() == 1 && network.hasWarning(ImportWarning.POSITION_NOT_NORMAL, switches.getFirst());
-            return hasOnlyIsolators && (hasEarth || isNamed || isNormallyOpenEnd) ? Evidence.JUNCTION : Evidence.NONE;
+            return hasOnlyIsolators && (isNamed || isNormallyOpenEnd) ? Evidence.JUNCTION : Evidence.NONE;
         }
         if (isNamed && !hasEarth) {
             return mayBeConductor ? Evidence.NAMED_JUNCTION : Evidence.NAME;
