@@ -297,6 +297,23 @@ class ClientCommandsTest {
         cluster.updateField("/devices/" + breaker, "{'position': 'CLOSED'}");
     }
 
+    @Test
+    void reportsTheOutcomeOfARepeatedReleaseOfAllTrips() {
+        String breaker = "S3.33.F3.Q0";
+        String command = "trips release --all --station S3 --justification patrolled --request-id repeated-release";
+        tripBreaker(breaker);
+        assertThat(runCommand(0, command)).contains("Released 1");
+        runCommand(0, command);
+        cluster.updateField("/devices/" + breaker, "{'position': 'CLOSED'}");
+        waitUntil(() -> runCommand(0, "trips --station S3"), output -> !output.contains(breaker));
+        tripBreaker(breaker);
+
+        assertThat(runCommand(1, command)).contains("earlier attempt", breaker);
+
+        cluster.updateField("/devices/" + breaker, "{'position': 'CLOSED'}");
+        waitUntil(() -> runCommand(0, "trips --station S3"), output -> !output.contains(breaker));
+    }
+
     private void tripBreaker(String breaker) {
         cluster.updateField("/devices/" + breaker, "{'position': 'OPEN'}");
         waitUntil(() -> runCommand(0, "trips --station S3"), output -> output.contains(breaker));

@@ -2,6 +2,7 @@ package io.interlock.cli.client;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import io.interlock.client.ApiException;
 import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.OpenSwitch;
@@ -9,9 +10,11 @@ import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.User;
+import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,8 +85,28 @@ public final class TripsCommand extends ClientCommand {
                             && user.hasAuthority(device.station()))
                     .map(OpenSwitch::device)
                     .toList();
-            return submitReleases(session, tripped, false, list.networkVersion(), justification.text);
+            try {
+                return submitReleases(session, tripped, false, list.networkVersion(), justification.text);
+            } catch (CompletionException e) {
+                if (e.getCause() instanceof ApiException error && isRequestIdConflict(error)) {
+                    return reportEarlierAttempt(tripped);
+                }
+                throw e;
+            }
         });
+    }
+
+    private static boolean isRequestIdConflict(ApiException error) {
+        return error.getStatus() == HttpURLConnection.HTTP_CONFLICT
+                && String.valueOf(error.getMessage()).contains("was already used for a different request");
+    }
+
+    /** A repetition of {@code --all} lists the trips again, and must not release those that the first attempt has not. */
+    private int reportEarlierAttempt(List<String> tripped) {
+        printDiagnostic("An earlier attempt with this --request-id was already decided, so this one released nothing."
+                + " To release the remaining trips, run the command without --request-id.");
+        return printResult(
+                List.<SwitchRelease>of(), ignored -> tripped.stream().map(device -> "Not released: " + device), false);
     }
 
     @Command(name = "withdraw", description = "Withdraw the release of devices.")
