@@ -157,7 +157,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         };
     }
 
-    /** Returns the first request with this idempotency key, and its reply. */
+    @Override
     public @Nullable Receipt findReceipt(String user, String requestId) {
         byte[] key = Keys.RECEIPT.createKey(user, requestId);
         StoredEntry entry = absentReceipts.isKnownAbsent(key) ? null : findIndexedEntry(key);

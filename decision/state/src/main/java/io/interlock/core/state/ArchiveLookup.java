@@ -2,6 +2,7 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /** Finds facts that have left memory. On the leader it must also cover the entries that are not yet committed. */
@@ -16,6 +17,11 @@ public interface ArchiveLookup {
         public @Nullable Permit findEndedPermit(String permitId) {
             return null;
         }
+
+        @Override
+        public @Nullable Receipt findReceipt(String user, String requestId) {
+            return null;
+        }
     };
 
     @Nullable
@@ -24,4 +30,8 @@ public interface ArchiveLookup {
     /** Returns the last value of a permit that is no longer outstanding, or null. */
     @Nullable
     Permit findEndedPermit(String permitId);
+
+    /** Returns the first request with this idempotency key and its reply, or null. */
+    @Nullable
+    Receipt findReceipt(String user, String requestId);
 }

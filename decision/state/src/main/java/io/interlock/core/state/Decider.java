@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.StationLink;
@@ -8,9 +9,12 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.table.PermitTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Decider {
     private static final long IDLE_TICK_INTERVAL_MS = 500;
 
+    private static final long MAX_UPGRADE_DELAY_MS = 2_000;
+
     private final InterlockState state;
     private final long term;
     private final ArchiveLookup archive;
@@ -37,6 +43,7 @@ public final class Decider {
 
     private TelemetryProgress telemetryProgress;
     private long termStartMs;
+    private long upgradeDeadlineMs = Long.MAX_VALUE;
     private long logTimeMs;
     private long wallTimeMs;
 
@@ -107,12 +114,36 @@ public final class Decider {
         ReleaseDecider.createRestoreWithdrawal(state).ifPresent(this::emitEntry);
     }
 
-    /** Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. */
+    /**
+     * Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. It emits nothing while a
+     * breaker is about to move, for up to {@link #MAX_UPGRADE_DELAY_MS}, so the caller repeats it until the level is reached.
+     */
     public void decideUpgrade(int supportedLevel) {
-        if (state.getFormatLevel() < supportedLevel) {
-            emitUnconverted(FormatConverter.convertToLevel(
-                    new EntryContent.Upgrade(supportedLevel, state.getFormatLevel()), supportedLevel));
+        int previousLevel = state.getFormatLevel();
+        if (previousLevel >= supportedLevel) {
+            return;
         }
+        upgradeDeadlineMs = Math.min(upgradeDeadlineMs, logTimeMs + MAX_UPGRADE_DELAY_MS);
+        if (logTimeMs < upgradeDeadlineMs && hasAcknowledgedBreakerCommand()) {
+            return;
+        }
+        emitUnconverted(FormatConverter.convertToLevel(
+                new EntryContent.Upgrade(supportedLevel, previousLevel), supportedLevel));
+        if (previousLevel < OrderTable.EVENT_LEVEL && supportedLevel >= OrderTable.EVENT_LEVEL) {
+            ReleaseDecider.repeatRestoreWithdrawal(state, archive).ifPresent(this::emitEntry);
+        }
+    }
+
+    /** Below format level 4, an acknowledgement stores no proof that the command explains the next movement of a breaker. */
+    private boolean hasAcknowledgedBreakerCommand() {
+        if (!state.isBootstrapped()) {
+            return false;
+        }
+        PermitTable permits = state.getTables().permits();
+        return permits.getPermitsInField().stream()
+                .filter(tracked -> tracked.acknowledged() && tracked.getPermit().state() == PermitState.DISPATCHED)
+                .map(tracked -> permits.getCommand(tracked.getPermit()).device())
+                .anyMatch(device -> state.getModel().getSwitchKind(device) == SwitchKind.BREAKER);
     }
 
     /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the release of tripped and switched-off devices for use by plans. */
 final class ReleaseDecider {
@@ -34,27 +35,66 @@ final class ReleaseDecider {
      * each breaker that an order has yet to close: that order may have run in the lost entries, and the breaker may have tripped.
      */
     static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state) {
-        Set<String> pendingCloses = state.getOrders().getOrders().stream()
-                .filter(order -> order.state().isActive())
-                .flatMap(order -> order.steps().stream())
-                .filter(step -> step.completion() == null && step.action() == Action.CLOSE)
-                .map(OrderStep::device)
-                .collect(Collectors.toSet());
+        Set<String> pendingCloses = findPendingCloses(state);
         GridModel model = state.getModel();
         List<String> devices = IntStream.range(0, model.getSwitchCount())
                 .filter(device -> needsWithdrawal(state, device, pendingCloses))
                 .mapToObj(model.getPoints()::getId)
                 .toList();
-        Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");
+        boolean isStored = state.getFormatLevel() >= OrderTable.EVENT_LEVEL;
+        return createWithdrawal(isStored ? null : formatRestoreRequestId(state), devices);
+    }
+
+    /**
+     * Returns the entry that follows the upgrade from a format level that stores no withdrawal, if the last restore logged one
+     * at that level. It covers the breakers that an order has still to close, and that nobody has released since.
+     */
+    static Optional<EntryContent.Answer> repeatRestoreWithdrawal(InterlockState state, ArchiveLookup archive) {
+        Receipt original = archive.findReceipt(SwitchRelease.RESTORE_USER, formatRestoreRequestId(state));
+        if (original == null || !(original.reply() instanceof SwitchRelease withdrawal)) {
+            return Optional.empty();
+        }
+        Set<String> pendingCloses = findPendingCloses(state);
+        List<String> devices = withdrawal.devices().stream()
+                .filter(id -> {
+                    int device = state.getModel().getPoints().findIndex(id);
+                    return device != IdIndex.ABSENT
+                            && state.getModel().isSwitch(device)
+                            && !isReleased(state, device)
+                            && needsWithdrawal(state, device, pendingCloses);
+                })
+                .toList();
+        return createWithdrawal(null, devices);
+    }
+
+    private static String formatRestoreRequestId(InterlockState state) {
+        return "restore-" + state.getIncarnation();
+    }
+
+    private static Optional<EntryContent.Answer> createWithdrawal(@Nullable String requestId, List<String> devices) {
+        Request request = new Request.ReleaseSwitches(requestId, devices, true, null, "A later trip may be lost");
         Receipt receipt = new Receipt(
                 new Submission(SwitchRelease.RESTORE_USER, request),
                 new SwitchRelease(SwitchRelease.RESTORE_USER, true, devices, List.of()));
         return devices.isEmpty() ? Optional.empty() : Optional.of(new EntryContent.Answer(receipt, null));
     }
 
-    private static boolean needsWithdrawal(InterlockState state, int device, Set<String> pendingCloses) {
+    private static Set<String> findPendingCloses(InterlockState state) {
+        return state.getOrders().getOrders().stream()
+                .filter(order -> order.state().isActive())
+                .flatMap(order -> order.steps().stream())
+                .filter(step -> step.completion() == null && step.action() == Action.CLOSE)
+                .map(OrderStep::device)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isReleased(InterlockState state, int device) {
         OpenSwitch opening = state.findOpenSwitch(device);
-        if (opening != null && opening.releasedBy() != null) {
+        return opening != null && opening.releasedBy() != null;
+    }
+
+    private static boolean needsWithdrawal(InterlockState state, int device, Set<String> pendingCloses) {
+        if (isReleased(state, device)) {
             return true;
         }
         return pendingCloses.contains(state.getModel().getPoints().getId(device))

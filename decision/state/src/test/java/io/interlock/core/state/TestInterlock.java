@@ -11,6 +11,7 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Role;
@@ -53,6 +54,7 @@ public final class TestInterlock implements ArchiveLookup {
     private final Map<String, ModelDefinition> definitions = new HashMap<>();
     private final ModelCache models = new ModelCache(model -> definitions.get(model.hash()));
     private final Map<String, Resource> archive = new HashMap<>();
+    private final Map<List<String>, Receipt> receipts = new HashMap<>();
     private final Map<String, PointValue> fieldValues = new HashMap<>();
     private final Map<String, Long> sequences = new HashMap<>();
     private final Map<String, Long> epochs = new HashMap<>();
@@ -135,6 +137,14 @@ public final class TestInterlock implements ArchiveLookup {
         assertThat(follower.applyEntry(entry, term)).isEqualTo(leaderEffects);
         FormatConverter.requireLevel(leaderEffects.events(), follower.getFormatLevel());
         entries.add(entry);
+        Receipt receipt = leaderEffects.receipt();
+        if (receipt != null && receipt.submission().request().requestId() != null) {
+            receipts.putIfAbsent(
+                    List.of(
+                            receipt.submission().user(),
+                            receipt.submission().request().requestId()),
+                    receipt);
+        }
         fieldCommands.addAll(leaderEffects.fieldCommands());
         for (Event event : leaderEffects.events()) {
             if (event.resource() instanceof Decision decision) {
@@ -180,6 +190,11 @@ public final class TestInterlock implements ArchiveLookup {
     @Override
     public Permit findEndedPermit(String permitId) {
         return archive.get(permitId) instanceof Permit permit && !permit.state().isOutstanding() ? permit : null;
+    }
+
+    @Override
+    public Receipt findReceipt(String user, String requestId) {
+        return receipts.get(List.of(user, requestId));
     }
 
     public InterlockState getState() {

@@ -4,16 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.format.FormatLevelException;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.log.EntryContent;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeEntryTest {
     private final TestNetworkBuilder network =
@@ -34,6 +44,89 @@ class UpgradeEntryTest {
         assertThat(interlock.getState().getAlarms())
                 .singleElement()
                 .satisfies(alarm -> assertThat(alarm.points()).containsExactly("Q300"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesTheWithdrawalOfARestoreAtLevel2UnlessItWasReleased(boolean isReleased) {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        createClosingOrder(interlock);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        if (isReleased) {
+            interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+        }
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal() == null).isEqualTo(isReleased);
+    }
+
+    @Test
+    void withdrawsNothingForAnOrderThatWasCreatedAfterTheRestore() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        createClosingOrder(interlock);
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
+    }
+
+    @Test
+    void defersTheUpgradeUntilAnAcknowledgedBreakerHasMoved() {
+        TestInterlock interlock = createCluster(3);
+        acknowledgeOpening(interlock);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().findOpenSwitch(0).openedBy()).isEqualTo("alice");
+        assertThat(interlock.getState().getAlarms()).isEmpty();
+        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
+    }
+
+    @Test
+    void defersTheUpgradeForAtMostTwoSeconds() {
+        TestInterlock interlock = createCluster(3);
+        Decision opening = acknowledgeOpening(interlock);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        interlock.advanceTime(2_000);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock
+                        .getState()
+                        .getTables()
+                        .permits()
+                        .findPermit(opening.permitId())
+                        .getPermit()
+                        .state())
+                .isEqualTo(PermitState.DISPATCHED);
+        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
+    }
+
+    private TestInterlock createCluster(int formatLevel) {
+        TestInterlock interlock = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, formatLevel);
+        interlock.connectStations();
+        return interlock;
+    }
+
+    private static void createClosingOrder(TestInterlock interlock) {
+        interlock.submitRequest(
+                "alice",
+                new Request.OrderRequest.CreateOrder(
+                        null, "Return", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), false, List.of()));
+    }
+
+    private static Decision acknowledgeOpening(TestInterlock interlock) {
+        Decision opening = interlock.requestAndDispatch("Q0", Action.OPEN);
+        interlock.reportStatus(opening.station(), opening.permitId(), CommandStatus.ACKNOWLEDGED);
+        return opening;
     }
 
     @Test

@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface RecordLookup extends ArchiveLookup {
     @Nullable
     Receipt findReceipt(ReceiptKey key);
+
+    @Override
+    default @Nullable Receipt findReceipt(String user, String requestId) {
+        return findReceipt(new ReceiptKey(user, requestId));
+    }
 }

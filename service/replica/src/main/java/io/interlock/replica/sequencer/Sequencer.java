@@ -184,11 +184,13 @@ public final class Sequencer {
         pipeline.runAfterCommit(action);
     }
 
-    /** Logs the upgrade to the newest format level, which every member must support. */
+    /** Logs the upgrade to the newest format level, which every member must support, unless the decider defers it. */
     public void upgradeFormatLevel() {
-        LOGGER.info("Raising the format level to {}", FormatLevel.NEWEST);
         speculative.advanceTime().decideUpgrade(FormatLevel.NEWEST);
-        speculative.initializeSettings();
+        if (speculative.getState().getFormatLevel() == FormatLevel.NEWEST) {
+            LOGGER.info("Raising the format level to {}", FormatLevel.NEWEST);
+            speculative.initializeSettings();
+        }
         pipeline.appendOpenBatch();
     }
 
