@@ -9,3 +9,4 @@
 - **Test:** `UpgradeEntryTest.storesTheWithdrawalOfARestoreAtLevel2UnlessItWasReleased` failed without the fix.
 - **Related lead:** A leader change cannot separate a restore from its withdrawal. By reading: one call adds both to the open batch, which is one
   payload of the replicated log.
+- **Rerun:** The case and its control held on a real cluster, in one run each.
