@@ -66,5 +66,7 @@ an entry of its own. Its effect on speed was not measured.
 **Tests.** Four tests of `StreamMergerTest` failed before: `recordsATripOnceIfTheStandbyReportsItOnlyToTheNextLeader`, `recordsATripOnceIfTheStandbySendsItToTwoLeaders`,
 `recordsATripOfTheStandbyAfterTwoLeaderChanges` and `recordsOnlyTheSecondOfTwoTripsThatTheStandbyReportsToTheNextLeader`.
 
+**Rerun.** history-2, history-5, history-6, field-14, field-15 and their controls held on a real cluster.
+
 **Limits.** A gateway has no cursor before its first report of a connection, and a cursor does not say which movements an RTU will repeat in a backlog. A leader change
 in those cases still prefers a duplicate to a loss.

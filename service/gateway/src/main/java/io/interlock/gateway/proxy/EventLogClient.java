@@ -27,7 +27,10 @@ import java.util.random.RandomGenerator;
  * package-private methods are thread-safe, and their listeners run on another thread.
  */
 public final class EventLogClient implements LeaderChannel.Listener, PeerEventLogs.LocalLogs {
+    /** A claim ends without a grant only after this long without a leader, because its generation replaces the leader's log. */
     private static final long CLAIM_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    private static final long CLAIM_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(200);
 
     private static final long COPY_CHECK_INTERVAL_NS = SECONDS.toNanos(1);
 
@@ -81,7 +84,7 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
     private boolean isCopyCheckScheduled;
     private boolean isBatchScheduled;
 
-    /** False until a leader confirms a report, which none does below format level 4. */
+    /** True if the last leader was at format level 4 or above. */
     private volatile boolean isSupported;
 
     private record SentReport(Map<String, Consumer<Boolean>> listenersByStation, long byteCount, long timeNs) {}
@@ -121,12 +124,19 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
             }
             unsentClaims.add(station);
             scheduleReport();
-            leader.getLoop().schedule(CLAIM_TIMEOUT_NS, () -> {
-                if (listener.equals(claimListenersByStation.get(station))) {
-                    finishClaim(station);
-                }
-            });
+            checkClaim(station, listener);
         });
+    }
+
+    private void checkClaim(String station, Consumer<EventLogUpdate> listener) {
+        if (!listener.equals(claimListenersByStation.get(station))) {
+            return;
+        }
+        if (!isSupported || leader.getLeaderSilenceNs() > CLAIM_TIMEOUT_NS) {
+            finishClaim(station);
+        } else {
+            leader.getLoop().schedule(CLAIM_CHECK_INTERVAL_NS, () -> checkClaim(station, listener));
+        }
     }
 
     /**
@@ -165,6 +175,7 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
 
     @Override
     public void onNewLeader() {
+        isSupported = leader.canSend(GatewayToReplica.EventLogReport.class);
         sender = new EventLogSender(/* splitsLargeUpdates= */ false);
         // A writer that has restarted no longer has its logs, and may claim them from this leader.
         listSharedStations().forEach(sender::markChanged);
@@ -209,7 +220,7 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
             if (report == null) {
                 return;
             }
-            isSupported = true;
+
             lastRoundTripNs = leader.getLoop().getMonotonicTimeNs() - report.timeNs();
             report.listenersByStation()
                     .forEach((station, listener) ->

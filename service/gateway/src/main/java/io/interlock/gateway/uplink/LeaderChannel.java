@@ -33,6 +33,9 @@ public interface LeaderChannel {
     @Nullable
     Long toLogTimeMs(long monotonicTimeNs);
 
+    /** Returns false if there is no leader, or its format level lacks {@code type}. Call it on the event loop. */
+    boolean canSend(Class<? extends GatewayToReplica> type);
+
     /** Reports a connection without data transfer as a link to {@code station}. Call it on the event loop. */
     void setStandby(String station, boolean isStandby);
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
@@ -145,6 +146,11 @@ public final class Uplink implements LeaderChannel {
         if (leader != null) {
             leader.connection.sendMessage(message);
         }
+    }
+
+    @Override
+    public boolean canSend(Class<? extends GatewayToReplica> type) {
+        return leader != null && FormatConverter.hasType(type, leader.connection.getFormatLevel());
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.interlock.core.testing.KnownBugs;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.ConnectionState;
+import io.interlock.protocol.gateway.EventLogUpdate;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.simulation.SimulatedReplica;
@@ -20,7 +21,9 @@ import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -459,10 +462,42 @@ class EventSurvivalTest extends AbstractProxyTest {
                         .isTrue());
     }
 
-    /** Runs a gateway for 1 s that only reports its connection to the leader. */
+    /** The leader sends the logs of 60 other stations first, one in each round trip of 100 ms. */
+    @Test
+    void restartedGatewayWaitsForItsLogWhileTheLeaderSendsOthers() throws IOException {
+        startGateways(PROXY);
+        gateways.values().forEach(SimulatedProcess::kill);
+        group.getLeader().cutPower();
+        runForMs(3_000);
+        List<EventLogUpdate> updates = IntStream.range(0, 60)
+                .mapToObj(index -> new EventLogUpdate(
+                        "other" + index, 1, 0, 1_100, Collections.nCopies(1_100, new byte[249]), false, false))
+                .toList();
+        sendReport("g3", 4, new GatewayToReplica.EventLogReport(1, List.of(), updates, true));
+        startGateway("g1");
+        runForMs(5_000);
+        List<String> events = sendEvents(10);
+        gateways.values().forEach(SimulatedProcess::kill);
+        world.setRouteDelay((from, to) -> from.equals("g1") && !to.equals("rtu") ? MILLISECONDS.toNanos(100) : 0);
+        startGateway("g1");
+        runForMs(15_000);
+
+        scada = connectMaster("g1");
+        runForMs(2_000);
+        assertThat(scada.isStarted()).isTrue();
+        assertThat(scada.received).isEqualTo(events);
+    }
+
     private void reportConnection(String gateway, int formatLevel, ConnectionState.Phase phase) {
+        sendReport(
+                gateway,
+                formatLevel,
+                new GatewayToReplica.ConnectionReport(List.of(new ConnectionState(List.of("A"), true, phase, 0))));
+    }
+
+    /** Runs a gateway for 1 s that only sends {@code report} to the leader. */
+    private void sendReport(String gateway, int formatLevel, GatewayToReplica report) {
         SimulatedProcess process = world.startProcess(gateway);
-        var report = new GatewayToReplica.ConnectionReport(List.of(new ConnectionState(List.of("A"), true, phase, 0)));
         process.createNetwork(new Identity(Identity.Role.GATEWAY, gateway))
                 .connect(
                         process,
