@@ -17,14 +17,14 @@ function formatCauseKey({ code, mode, conflict, unknownDevices, references = [] 
   return JSON.stringify([code, mode, conflict?.permitId, ids.sort()]);
 }
 
-/** Returns whether one of `reasons` is a conflict with a COMPLETED command, whose drive may still move. */
-export async function hasCompletedConflict(reasons) {
+/** Returns whether one of `reasons` is a conflict with a DISPATCHED or COMPLETED command, whose drive may still move. */
+export async function hasDriveConflict(reasons) {
   const permits = await Promise.all(
     reasons
       .filter(({ conflict }) => conflict)
       .map(({ conflict }) => getResource(encodePath`/v1/permits/${conflict.permitId}`)),
   );
-  return permits.some(({ state }) => state === "COMPLETED");
+  return permits.some(({ state }) => ["DISPATCHED", "COMPLETED"].includes(state));
 }
 
 export function isOutstanding(permit) {
@@ -101,10 +101,10 @@ export class CommandFlow {
     this.onChange();
   }
 
-  /** Returns whether the drive of a COMPLETED command may still be moving, and refuses this command meanwhile. */
-  async isBlockedByCompletedCommand() {
+  /** Returns whether the drive of a DISPATCHED or COMPLETED command may still be moving, and refuses this command meanwhile. */
+  async isBlockedByMovingDrive() {
     const { reasons } = await postQuery("/v1/what-if", this.#getOperation());
-    return hasCompletedConflict(reasons);
+    return hasDriveConflict(reasons);
   }
 
   /** Returns whether a cause of the refusal in `decision` has ended since. */

@@ -1,7 +1,7 @@
 // Follows one switching order: its progress, the check of its remaining steps, and the command of its next step.
 
 import { encodePath, getResource, getUser } from "./api.js";
-import { CommandFlow, hasCompletedConflict, isOutstanding } from "./command-flow.js";
+import { CommandFlow, hasDriveConflict, isOutstanding } from "./command-flow.js";
 import { findElement } from "./element-names.js";
 import { createPoller } from "./live-data.js";
 import { STUDY_OPTIONS } from "./step-report.js";
@@ -36,7 +36,7 @@ export class OrderRun {
   failedPermit = null;
   /** Whether `order` and `check` have awaited their update for more than `MAX_CHECK_DELAY_MS`. */
   isOutdated = false;
-  /** Whether `check` refuses a step beside a COMPLETED command, for which a run waits. */
+  /** Whether `check` refuses a step beside a moving drive, for which a run waits. */
   isBlockedByDrive = false;
   isPageOpen = true;
   #loadStartTimeMs = Infinity;
@@ -165,8 +165,7 @@ export class OrderRun {
   async #loadCheck() {
     try {
       const check = await getResource(`${this.path}/check`, STUDY_OPTIONS);
-      this.isBlockedByDrive =
-        !check.report.executable && (await hasCompletedConflict(check.report.steps.at(-1).reasons));
+      this.isBlockedByDrive = !check.report.executable && (await hasDriveConflict(check.report.steps.at(-1).reasons));
       this.check = check;
       this.error = null;
     } catch (error) {
@@ -248,7 +247,7 @@ export class OrderRun {
 
   /** Leaves the step to a later check while the drive of an earlier one blocks it. */
   async #dispatchStep(flow) {
-    const mustWait = this.check.permit && this.#mayWaitForDrive() && (await flow.isBlockedByCompletedCommand());
+    const mustWait = this.check.permit && this.#mayWaitForDrive() && (await flow.isBlockedByMovingDrive());
     // The run may have been stopped during that request.
     if (!mustWait && this.isAutomatic) {
       this.#driveWaitEndTimeMs = null;

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @ExtendWith(ClusterLogReporter.class)
 class SinglePointStepsTest {
-    private static final List<String> LINES = List.of("L1", "L2", "L3", "L4", "L5", "L6", "L7", "L8");
+    private static final List<String> LINES = List.of("L1", "L2", "L3", "L4", "L5", "L6", "L7", "L8", "L9");
 
     @TempDir
     private static Path directory;
@@ -52,7 +52,8 @@ class SinglePointStepsTest {
                     .addDisconnector(line + ".Q1", line + ".2", line + ".3", Position.CLOSED)
                     .addEarthingSwitch(line + ".Q8", line + ".2", Position.OPEN);
         }
-        List.of("L7", "L8").forEach(line -> network.addLoad(line + ".D", line + ".3"));
+
+        List.of("L7", "L8", "L9").forEach(line -> network.addLoad(line + ".D", line + ".3"));
         cluster = TestCluster.start(
                 directory,
                 network.buildDefinition(),
@@ -148,6 +149,26 @@ class SinglePointStepsTest {
         openDevice(session, "L7.Q9");
 
         assertThat(run.join()).contains("4. CLOSE L7.Q0: COMPLETED");
+    }
+
+    @Test
+    void waitsForADispatchedCommandOfAnotherOperator() throws InterruptedException {
+        Session session = cluster.openSession("operator2");
+        String orderId = session.getOrders()
+                .createOrder("L9", List.of(new ScheduleStep("L9.Q0", Action.CLOSE, false, null)), false, List.of())
+                .join()
+                .id();
+        cluster.updateField("/devices/L9.Q9", "{'stuck': 'AT_START'}");
+        session.submitCommand(new Request.Command("L9.Q9", "L9.Q9", Action.OPEN, false, null, true))
+                .join();
+
+        CompletableFuture<String> run = CompletableFuture.supplyAsync(
+                () -> Cli.runSuccessfully("orders", "run", orderId, "--cluster", directory));
+        // The first check of the run must meet the command while it is DISPATCHED.
+        Thread.sleep(5_000);
+        cluster.updateField("/devices/L9.Q9", "{'stuck': 'NONE', 'position': 'OPEN'}");
+
+        assertThat(run.join()).contains("1. CLOSE L9.Q0: COMPLETED");
     }
 
     @Test

@@ -34,7 +34,7 @@ abstract class SteppingCommand extends ClientCommand {
     }
 
     /**
-     * Waits while the drive of a COMPLETED command may still be moving, as at a {@code single} point, and refuses {@code step}.
+     * Waits while the drive of a DISPATCHED or COMPLETED command may still be moving, as at a {@code single} point, and refuses {@code step}.
      * Returns whether it has waited.
      */
     static boolean waitForDrives(Session session, ScheduleStep step) {
@@ -56,17 +56,17 @@ abstract class SteppingCommand extends ClientCommand {
     private static boolean waitForDrives(Session session, Supplier<Stream<Reason>> reasons) {
         int waitedSeconds = 0;
         for (;
-                waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlockedByCompletedCommand(session, reasons.get());
+                waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlockedByMovingDrive(session, reasons.get());
                 waitedSeconds++) {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }
         return waitedSeconds > 0;
     }
 
-    private static boolean isBlockedByCompletedCommand(Session session, Stream<Reason> reasons) {
+    private static boolean isBlockedByMovingDrive(Session session, Stream<Reason> reasons) {
         return reasons.flatMap(reason -> Stream.ofNullable(reason.conflict()))
-                .anyMatch(conflict ->
-                        session.getPermit(conflict.permitId()).join().state() == PermitState.COMPLETED);
+                .map(conflict -> session.getPermit(conflict.permitId()).join().state())
+                .anyMatch(state -> state == PermitState.DISPATCHED || state == PermitState.COMPLETED);
     }
 
     private Decision submitStep(
