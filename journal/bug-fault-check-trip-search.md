@@ -9,3 +9,5 @@
 - **Test:** `CircuitSearchTest.visitsEachNodeAtMostTwiceForAllTripsOfAnEntry` counts over 120,000 visits without the fix, and at most 2,402 with it.
   Once, the old and the new search were compared on 370,000 recorded trips, and returned the same switches.
 - **Rerun:** In a cold replay, the eight entries took 5 to 66 ms instead of 35 to 305. In the storm of trips, the search now about doubles the time to apply an entry.
+  The fault check itself has no valid rerun: one run was stopped at our limit of 470 s. In a run of three `PAUSE_GATEWAYS` faults, the cores waited 885 s for the host, and it failed
+  `ANSWER_TIME` with 186 late answers, and `RECOVERY` once.

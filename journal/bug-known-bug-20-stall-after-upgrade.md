@@ -2,5 +2,7 @@
 
 **Found by** `scripts/upgrade-check 8ea9b08`, replicas first, on c9d2e1ab: 29 of 20,580 requests failed while I/O wait rose from 1 to 9%. See [the format level](format-level.md).
 
-**Open.** There was no time to repeat the run, and nothing was measured. A stalled disk is suspected and unconfirmed, so there is no expected-to-fail test.
-All replicas of that check share one disk, whose stall would stop a majority. The next run should record each replica's sync times.
+**NOT REPRODUCED known bug 20:** the same check, replicas first, once from 2.0.0 and once from 3.1.0 ([figures](bug-known-bug-21-upgrade-from-2.0.0.md)). No request failed, the longest gaps without an answer
+took 107 and 65 ms, and tasks waited for I/O for under 1% of the time.
+
+All replicas of that check share one disk, whose stall would stop a majority. That remains the suspected cause, and is unconfirmed, so there is no expected-to-fail test.

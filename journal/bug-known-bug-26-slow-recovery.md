@@ -17,5 +17,16 @@ At least four of the 81 requests never got a final reply. They lay outside the 5
 **Cause.** [Earlier profiles](answer-time.md#what-remains) show CPU time in cold code: the snapshot, the model and the certificate checks of 420 stations. These runs were not profiled.
 They leave at most 1 s of margin, and the failed one lost the most time to the host.
 
-**What remains.** There was no time for a fix. Native ECDSA and a snapshot that holds the compiled model are still the next steps.
-There is no expected-to-fail test, because the simulated clock does not count the time of cold code.
+**Measured again** after the fix of [the trip search](bug-fault-check-trip-search.md), which ran for each trip while stations were stale. Each row is one run, with the cores shared by all processes.
+
+| Cores | Slowest recovery, s | Late answers | Seconds for which the cores waited for the host |
+| --- | --- | --- | --- |
+| 32 | 4.6 | 0 | 68 |
+| 12 | 4.97 | 17 of 2,756 | 11 |
+
+Six of the 17 were requests of the Java client, 6 s after the restart, that ended with status 429. The check counts that as no final reply, which probably explains the unanswered requests above.
+The leader sheds behind a backlog, and its slowest decisions took 67 to 108 ms in cold code.
+
+**What remains.** Nothing was changed for the start itself. Native ECDSA and a snapshot that holds the compiled model are still the next steps.
+
+**Test.** `ColdRestoreTest.compilesTheModelBeforeItsSnapshotIsUsable` is expected to fail. It counts that one part of the work, and not the certificate checks.

@@ -2,7 +2,7 @@
 
 - **Found by:** `scripts/upgrade-check` from 3.1.0 at 65bb495b, gateways first: six replies of status 429, and 173 late answers. Replicas first had 25 late ones.
   The reported answer of 10 s was one of the six, because `bench` counts a failure as the client's timeout.
-- **Symptom:** All 43 decisions of over 50 ms, up to 189 ms, came after the upgrade had ended.
+- **Symptom:** All 45 decisions of over 50 ms, up to 189 ms, came after the upgrade had ended.
 - **Cause:** The check's load trips and recloses every breaker. At format level 4, an opening takes them all as [unknown](bug-known-1-opening-defeats-reclose.md) for each dispatched disconnector.
   One in another island needs eight proofs that two nodes are not connected. The prover knew the island, but the kernel traversed its 2,400 to 5,000 nodes for each proof, and twice with hints.
   `SearchGraph` also copied the 8,000 trips for each case, which no work limit counted.
