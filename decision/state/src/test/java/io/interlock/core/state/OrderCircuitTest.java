@@ -264,6 +264,48 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
+    void refusesToEnergizeATrippedFeederThroughABusbarWithADeadTieLine() {
+        interlock = createDeadTieNetwork(Position.OPEN, Position.CLOSED);
+        interlock.changePoint("F1", PointValue.CLOSED, PointValue.OPEN);
+
+        assertThat(OrderRules.findCloseObstacle(
+                        interlock.getState(),
+                        interlock.getState().getModel().getPoints().requireIndex("C")))
+                .contains("F1 at A has tripped");
+    }
+
+    @Test
+    void stopsAfterACloseOntoADeadTieLineTripsTheInfeed() {
+        interlock = createDeadTieNetwork(Position.CLOSED, Position.OPEN);
+        String id = startClosing("T0", "X0");
+        interlock.changePoint("T0", PointValue.CLOSED);
+
+        interlock.changePoint("C", PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).contains("C at A tripped");
+    }
+
+    /** The coupler C supplies bus2, which has the dead tie line T. The load D has a breaker to each busbar. */
+    private static TestInterlock createDeadTieNetwork(Position couplerPosition, Position tiePosition) {
+        TestInterlock network = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus1")
+                .addSensor("V1", "bus1")
+                .addBreaker("C", "bus1", "bus2", couplerPosition)
+                .addBreaker("F1", "bus1", "feeder", Position.OPEN)
+                .addBreaker("F2", "bus2", "feeder", Position.CLOSED)
+                .addLoad("D", "feeder")
+                .addBreaker("T0", "bus2", "tie", tiePosition)
+                .addLine("T", "tie", "far")
+                .addSensor("V", "tie")
+                .addSource("neighbor", "far")
+                .addBreaker("X0", "x1", "x2", Position.OPEN)
+                .buildDefinition());
+        network.changePoint("V1", PointValue.LIVE);
+        network.changePoint("V", PointValue.DEAD);
+        return network;
+    }
+
+    @Test
     void rejectsAWithdrawalThatTheFormatLevelCannotStore() {
         interlock = createInterlock(2);
         interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);

@@ -62,15 +62,18 @@ public final class CircuitSearch {
     OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
         IntPredicate isOther = other -> other != device;
         for (int terminal : getTerminals(device).toArray()) {
+            IntSet deadRegion = new IntLinkedOpenHashSet(
+                    findDeadSourceRegion(terminal, isOther.and(this::mayConduct), new IntOpenHashSet()));
+            deadRegion.addAll(findDeadSourceRegion(terminal, isOther.and(this::isClosed), new IntOpenHashSet()));
             IntSet zone = new IntLinkedOpenHashSet(findUnprovenSourceZone(terminal, isOther));
-            zone.addAll(findDeadSourceRegion(terminal, isOther.and(this::mayConduct)));
-            zone.addAll(findDeadSourceRegion(terminal, isOther.and(this::isClosed)));
+            zone.addAll(deadRegion);
             IntStream ends = IntStream.concat(
                     new UnsuppliedRegions(isOther)
                             .collectNodes(IntStream.of(terminal), false, passable -> {})
                             .intStream()
                             .filter(this::isCircuitTerminal),
-                    zone.intStream().filter(this::hasBranch));
+                    zone.intStream()
+                            .filter(node -> deadRegion.contains(node) ? isCircuitTerminal(node) : hasBranch(node)));
             OptionalInt restricted = IntStream.concat(
                             ends.flatMap(node -> findEndSwitches(node, isRestricted)),
                             findTieBreakers(zone).filter(isRestricted))
@@ -94,10 +97,18 @@ public final class CircuitSearch {
     List<BitSet> findDisconnectedSwitches(IntList breakers) {
         IntSet openBreakers = new IntOpenHashSet(breakers);
         UnsuppliedRegions regions = new UnsuppliedRegions(device -> !openBreakers.contains(device));
+        IntPredicate isCertain = device -> isClosed(device) && !openBreakers.contains(device);
+        IntSet searchedNodes = new IntOpenHashSet();
         List<BitSet> switchesByBreaker = new ArrayList<>();
         for (int index = 0; index < breakers.size(); index++) {
             BitSet switches = new BitSet();
             regions.collectNodes(getTerminals(breakers.getInt(index)), true, switches::set);
+            getTerminals(breakers.getInt(index))
+                    .flatMap(terminal -> findDeadSourceRegion(terminal, isCertain, searchedNodes)
+                            .intStream())
+                    .flatMap(this::getSwitches)
+                    .filter(device -> mayConduct(device) && !openBreakers.contains(device))
+                    .forEach(switches::set);
             switchesByBreaker.add(switches);
         }
         return switchesByBreaker;
@@ -199,11 +210,13 @@ public final class CircuitSearch {
         return !isLive && zone.intStream().anyMatch(this::hasSource) ? zone : IntSet.of();
     }
 
-    /** Returns the nodes that {@code terminal} reaches, even through breakers, if they have a source, a dead sensor and no live one. */
-    private IntSet findDeadSourceRegion(int terminal, IntPredicate isPassable) {
+    /** Returns the nodes that {@code terminal} reaches, even through breakers, if they have a source, a dead sensor and no live one. Calls that share {@code searchedNodes} search each region once. */
+    private IntSet findDeadSourceRegion(int terminal, IntPredicate isPassable, IntSet searchedNodes) {
         IntSet region = new IntLinkedOpenHashSet();
-        boolean isDead = !searchNodes(terminal, isPassable, this::hasLiveSensor, region)
-                && region.intStream().anyMatch(node -> hasSensorReading(node, Reading.DEAD));
+        boolean isDead =
+                !searchNodes(terminal, isPassable, node -> searchedNodes.contains(node) || hasLiveSensor(node), region)
+                        && region.intStream().anyMatch(node -> hasSensorReading(node, Reading.DEAD));
+        searchedNodes.addAll(region);
         return isDead && region.intStream().anyMatch(this::hasSource) ? region : IntSet.of();
     }
 
