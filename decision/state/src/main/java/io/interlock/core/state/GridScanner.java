@@ -147,23 +147,26 @@ public final class GridScanner {
             }
 
             List<BackFeed> subjects = new ArrayList<>();
-            ObjIntConsumer<String> subjectCollector = collectBackFeeds(previous.backFedSubjects(), subjects);
-            List<String> deadSourceHolds = new ArrayList<>();
-            for (Tag hold : listTags(station, TagKind.HOLD)) {
-                int node = state.findTagTarget(hold);
-                subjectCollector.accept(hold.id(), node);
-                if (previous.deadSourceHolds().contains(hold.id())
+            ObjIntConsumer<String> backFeedCollector = collectBackFeeds(previous.backFedSubjects(), subjects);
+            List<String> deadSourceSubjects = new ArrayList<>();
+            ObjIntConsumer<String> subjectCollector = (id, node) -> {
+                backFeedCollector.accept(id, node);
+                if (previous.deadSourceSubjects().contains(id)
                         ? !grid.reachesLiveSensor(node)
                         : grid.reachesSource(node) && grid.reachesOnlyDeadSensors(node)) {
-                    deadSourceHolds.add(hold.id());
+                    deadSourceSubjects.add(id);
                 }
-            }
+            };
+            listTags(station, TagKind.HOLD)
+                    .forEach(hold -> subjectCollector.accept(hold.id(), state.findTagTarget(hold)));
             listEarths(station).stream()
-                    .filter(earth -> earth.isApplied() || previous.isBackFedSubject(earth.id()))
+                    .filter(earth -> earth.isApplied()
+                            || previous.isBackFedSubject(earth.id())
+                            || previous.deadSourceSubjects().contains(earth.id()))
                     .forEach(earth -> subjectCollector.accept(earth.id(), earth.node()));
             List<BackFeed> loads = new ArrayList<>();
             visitCustomers(station, collectBackFeeds(previous.backFedLoads(), loads));
-            return new LiveEvidence(subjects, loads, deadSourceHolds);
+            return new LiveEvidence(subjects, loads, deadSourceSubjects);
         }
 
         /** Returns a visitor that adds a node's back-feed to {@code backFeeds} until a source, a dead sensor or an open switch ends it. */
@@ -197,6 +200,10 @@ public final class GridScanner {
         /** Returns whether {@code node} is live for another cause than the back-feed of {@code id} that is already known. */
         private boolean hasNewSupply(String id, int node, LiveEvidence previous) {
             return grid.reachesSource(node) || (grid.reachesLiveSensor(node) && !previous.isBackFedSubject(id));
+        }
+
+        private boolean hasSourceTurnedLive(String id, int node, LiveEvidence previous) {
+            return previous.deadSourceSubjects().contains(id) && grid.reachesLiveSensor(node);
         }
 
         /** Lists the earthing switches that may be closed, and then the portable earths. */
@@ -254,7 +261,7 @@ public final class GridScanner {
                 int node = state.findTagTarget(hold);
                 boolean wasDead = previouslyDead.contains(hold.id());
                 if ((wasDead && hasNewSupply(hold.id(), node, previousEvidence))
-                        || (previousEvidence.deadSourceHolds().contains(hold.id()) && grid.reachesLiveSensor(node))) {
+                        || hasSourceTurnedLive(hold.id(), node, previousEvidence)) {
                     energized.add(hold);
                 } else if (wasDead || grid.isDead(node)) {
                     dead.add(hold.id());
@@ -291,7 +298,8 @@ public final class GridScanner {
             List<String> energizedTags = new ArrayList<>();
             for (Earth earth : listEarths(previous)) {
                 boolean wasLive = previouslyLive.contains(earth.id());
-                if (!wasLive && earth.isApplied() && hasNewSupply(earth.id(), earth.node(), previousEvidence)) {
+                if ((!wasLive && earth.isApplied() && hasNewSupply(earth.id(), earth.node(), previousEvidence))
+                        || hasSourceTurnedLive(earth.id(), earth.node(), previousEvidence)) {
                     (earth.isSwitch() ? energizedSwitches : energizedTags).add(earth.id());
                     live.add(earth.id());
                 } else if (wasLive && !grid.isDead(earth.node())) {

@@ -133,6 +133,21 @@ class AlarmEvidenceTest {
     }
 
     @Test
+    void raisesAClearedEarthAlarmAgainWhenItsTieLineTurnsLive() {
+        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
+        interlock.changePoint("V", PointValue.DEAD);
+        interlock.changePoint("V2", PointValue.DEAD);
+        changeAndScan("Q8", PointValue.CLOSED);
+        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+        scanGrid();
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.EARTHED_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.LIVE);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.EARTHED_SECTION_LIVE);
+    }
+
+    @Test
     void raisesAClearedHoldAlarmAfterAnUnknownReadingBesideAStuckSensor() {
         addHold();
         changeAndScan("V", PointValue.LIVE);

@@ -7,9 +7,10 @@ import java.util.List;
  *
  * @param backFedSubjects the holds and earths whose section reached a live sensor, but no source
  * @param backFedLoads the customers that reached a live sensor, but no source
- * @param deadSourceHolds the holds whose section read dead although it reached a source, as a switched-off tie line does
+ * @param deadSourceSubjects the holds and earths whose section read dead although it reached a source, as a switched-off tie line does
  */
-public record LiveEvidence(List<BackFeed> backFedSubjects, List<BackFeed> backFedLoads, List<String> deadSourceHolds) {
+public record LiveEvidence(
+        List<BackFeed> backFedSubjects, List<BackFeed> backFedLoads, List<String> deadSourceSubjects) {
     public static final LiveEvidence NONE = new LiveEvidence(List.of(), List.of(), List.of());
 
     /** {@code sensor} is the last one that showed the back-feed of the hold, earth or load {@code id}. */
