@@ -127,6 +127,23 @@ class MovementTest {
     }
 
     @Test
+    void archivesTheOmittedMovementsOfASwitchThatAModelUpdateRemoves() {
+        for (int cycle = 0; cycle < 20; cycle++) {
+            interlock.changePoint("spare", PointValue.OPEN, PointValue.CLOSED);
+        }
+
+        interlock.approveChange(interlock.proposeModel(new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addBreaker("Q0", "bus", "bay", Position.CLOSED)
+                .buildDefinition()));
+
+        assertThat(listArchivedMovements().stream()
+                        .mapToInt(movement -> 1 + movement.omittedWallTimesMs().size())
+                        .sum())
+                .isEqualTo(40);
+    }
+
+    @Test
     void agesLastKnownValuesFromTheirLastProof() {
         assertThat(getStatus("Q9").lastKnown()).isNull();
         interlock.changePoint("Q9", PointValue.BAD_QUALITY, PointValue.FAULTY);

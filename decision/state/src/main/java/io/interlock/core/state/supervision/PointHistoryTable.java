@@ -5,9 +5,11 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.Transaction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link PointHistory} of each point. Copies share its pages until they change, so a copy costs microseconds. */
@@ -39,8 +41,8 @@ final class PointHistoryTable {
         return new PointHistoryTable(model, new ArrayList<>(pages));
     }
 
-    /** Returns this table for the model of {@code next}, without the points that the update removed. */
-    PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration, int formatLevel) {
+    /** Returns this table for the model of {@code next}, without the points that the update removed, whose last movements it archives. */
+    PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration, Transaction transaction) {
         PointHistoryTable table = loadTable(next.grid().getModel(), List.of());
         for (int point = 0; point < model.getPoints().size(); point++) {
             PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
@@ -48,7 +50,7 @@ final class PointHistoryTable {
             if (history == null || !isStored(history)) {
                 continue;
             }
-            if (formatLevel < ModelMigration.LOCATION_LEVEL) {
+            if (transaction.getFormatLevel() < ModelMigration.LOCATION_LEVEL) {
                 if (nextPoint != IdIndex.ABSENT && next.stations().getReported(nextPoint) != Reading.NEVER_REPORTED) {
                     table.setHistory(nextPoint, history);
                 }
@@ -59,6 +61,8 @@ final class PointHistoryTable {
                 table.setHistory(nextPoint, history.withReleasedBy(null));
             } else if (history.lastMovement() != null && migration.getUnmovedPoint(point) != IdIndex.ABSENT) {
                 table.setHistory(migration.getUnmovedPoint(point), history.applyKindChange(model.getSwitchKind(point)));
+            } else {
+                Optional.ofNullable(history.findUnarchivedMovement()).ifPresent(transaction::emitEvent);
             }
         }
         return table;

@@ -316,7 +316,7 @@ public final class Supervision {
     public void migratePoints(NetworkTables next, Transaction transaction) {
         ModelMigration migration = transaction.findMigration();
         if (migration != null) {
-            points = points.migrateTable(next, migration, transaction.getFormatLevel());
+            points = points.migrateTable(next, migration, transaction);
             streamCursors.retainElements(next.grid().getModel());
         }
     }
