@@ -17,5 +17,6 @@ limits of [core-105](bug-core-105-replaced-hosts-keep-sessions.md). Closing the 
 
 **Test.** `DegradedReplicaTest.formsNoRecoveryQuorumBecauseOfAReplacedHost` showed two histories in its four cases without the fix.
 `recoversWithANewHostThatIsNotRegisteredYet` and `recoversWithAThirdHostThatNamesTheRegisteredAddress` are the controls.
+`recoversWithoutAMovedDiskIfItsOldHostRunsWithAnEmptyOne` is the expected failure of the first limit.
 
 **Rerun.** There is no script; it was not run on a real cluster.

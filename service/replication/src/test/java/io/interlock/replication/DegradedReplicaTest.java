@@ -2,6 +2,7 @@ package io.interlock.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replication.storage.SimulatedStorage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -233,6 +234,19 @@ class DegradedReplicaTest {
 
         cluster.startReplica("r3", "r3:7001");
         cluster.awaitConvergence();
+    }
+
+    @Test
+    void recoversWithoutAMovedDiskIfItsOldHostRunsWithAnEmptyOne() {
+        cluster.crashReplica("r3");
+        cluster.startReplica("r3", "r3:7001");
+        cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
+        cluster.awaitConvergence();
+        cluster.crashAll();
+        startOldHost("r3", new SimulatedStorage(1));
+        List.of("r1", "r2").forEach(cluster::startReplica);
+
+        KnownBugs.expectFailure("replaced-host", cluster::assertNoProgress);
     }
 
     @Test
