@@ -50,6 +50,8 @@ allows only t2 to force an acknowledgement, so both were bugs.
   would stop monitoring: it waits for w frames, while replies to polls fill the RTU's window.
 - Gateways without a leader announce their unconfirmed events every 200 ms (`AnnouncedEvents`). The receiver adopts them, and reports them to the next leader.
   An event that t2 forced thus still contradicts the cache after its gateway's death (known bug 3).
+- Nothing dates an announced event. If the log has another value of its object, no reply confirms either, and the point is unknown until its next event or the
+  clearing of the alarm. Keeping the logged one believed the cache (`loggedEventDoesNotConfirmACacheAfterALaterOneThatT2HasForced`).
 
 A version that sent these messages through any replica passed its tests, and was replaced: it needed a running replica.
 
@@ -75,7 +77,6 @@ INTERMEDIATE of its successor. The leader ignored its outdated report without an
 | Case | Why |
 | --- | --- |
 | The gateway reaches neither a leader nor the other gateway for t2, and then dies. A cache of over 10 s then hides a change (known bug 3). | The specification lets t2 force the acknowledgement. No running process has the event, so the successor gets the same frames as from a correct RTU. |
-| As before, but the other gateway is reachable, and the log has an earlier unconfirmed event of the same object | The leader only adds announced events, because nothing dates them. The earlier event stays, and the cache passes through its value. |
 | A gateway starts while it reaches neither a leader nor the other gateway, and its copy is its own or over 5 s old | Nothing shows whether the other gateway has relayed later events, which the old ones would revert. |
 | The leader and all gateways fail together, or the leader changes while all gateways are down | The copies are in memory. One confirmation suffices, so a joint failure of the writer and the confirming process can lose one round trip of events. |
 | The RTU does not repeat an unacknowledged event whose gateway dies (known bug 3) | No process has it. |

@@ -9,6 +9,7 @@ import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.GatewayAlarms;
+import io.interlock.gateway.stream.RawValue;
 import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.iec104.asdu.Asdu;
@@ -18,6 +19,7 @@ import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -284,11 +286,17 @@ final class StationMonitor {
 
     /** Without a leader, nothing orders the gateways' events. A started connection therefore discards none, and keeps its own. */
     private void adoptAnnouncedEvents(DiagnosisReporter.EventChanges changes) {
+        Set<UnconfirmedEvent> replacedEvents = new HashSet<>();
         for (ObjectEvent removed : changes.removedEvents()) {
             UnconfirmedEvent event = events.get(new ObjectKey(removed.point(), removed.address()));
-            if (readings == null && event != null && event.isAdopted() && event.getRawValue() == removed.rawValue()) {
-                event.discardEvent();
+            if (event != null
+                    && event.isAdopted()
+                    && (event.getRawValue() == removed.rawValue() || event.getRawValue() == RawValue.UNCONFIRMED)) {
+                replacedEvents.add(event);
             }
+        }
+        if (readings == null) {
+            replacedEvents.forEach(UnconfirmedEvent::discardEvent);
         }
         for (ObjectEvent added : changes.addedEvents()) {
             UnconfirmedEvent event = events.get(new ObjectKey(added.point(), added.address()));
@@ -300,7 +308,9 @@ final class StationMonitor {
                             added.mayBeOutdated() || station.settings().usesSingleActiveConnection())) {
                 continue;
             }
-            event.adoptChange(added.rawValue());
+            boolean hasUnorderedEvent =
+                    event.isChange() && event.getRawValue() != added.rawValue() && !replacedEvents.contains(event);
+            event.adoptChange(hasUnorderedEvent ? RawValue.UNCONFIRMED : added.rawValue());
             if (readings != null) {
                 readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());
             }

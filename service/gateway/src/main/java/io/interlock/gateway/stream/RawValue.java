@@ -1,5 +1,6 @@
 package io.interlock.gateway.stream;
 
+import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
@@ -10,7 +11,7 @@ import io.interlock.protocol.station.SwitchState;
  */
 public final class RawValue {
     /** A switch or sensor whose reports contradict each other. */
-    public static final int UNCONFIRMED = Integer.MIN_VALUE;
+    public static final int UNCONFIRMED = ObjectEvent.UNCONFIRMED_VALUE;
 
     private RawValue() {}
 

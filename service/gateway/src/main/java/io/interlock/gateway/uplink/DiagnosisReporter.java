@@ -92,9 +92,10 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     @Override
     public void onNewLeader() {
         sendProblems();
-        // The leader only adds the events of a report that is older than every connection.
-        announcedEvents.forEachStation((station, events) -> leader.sendToLeader(
-                new GatewayToReplica.UnconfirmedEventReport(station, events, true, Long.MIN_VALUE)));
+
+        announcedEvents.forEachStation(
+                (station, events) -> leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(
+                        station, events, true, GatewayToReplica.UnconfirmedEventReport.UNDATED_MS)));
         eventsByStation.forEach((station, report) -> sendEvents(station, report, true));
     }
 

@@ -162,5 +162,8 @@ public sealed interface GatewayToReplica {
 
             @SinceLevel(value = 3, omittable = true) @Nullable
             Long activeAtLogTimeMs)
-            implements GatewayToReplica {}
+            implements GatewayToReplica {
+        /** The {@code activeAtLogTimeMs} of events that another gateway has announced. It precedes that of every connection. */
+        public static final long UNDATED_MS = Long.MIN_VALUE;
+    }
 }

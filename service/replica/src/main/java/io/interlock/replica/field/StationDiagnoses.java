@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -84,7 +85,8 @@ final class StationDiagnoses {
                         isOutdated ? eventsByStation.getOrDefault(station, List.of()).stream() : Stream.empty(),
                         report.events().stream()
                                 .filter(event -> !isOutdated || !isReplaced(event, sender.getGatewayId(), report)))
-                .forEach(event -> eventsByObject.putIfAbsent(createObjectKey(event), event));
+                .forEach(event -> eventsByObject.merge(
+                        createObjectKey(event), event, (known, added) -> mergeEvents(known, added, report)));
         List<ObjectEvent> events = List.copyOf(eventsByObject.values());
         eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
         if (report.mustBeLogged() || !getLoggedEvents(station).isEmpty()) {
@@ -165,6 +167,16 @@ final class StationDiagnoses {
                 && activeAtLogTimeMs != null
                 && !receiver.gateway().equals(gateway)
                 && receiver.activeAtLogTimeMs() > activeAtLogTimeMs;
+    }
+
+    /** Either of two events can be the later one if {@code report} is undated, so no reply may then confirm the other. */
+    private static ObjectEvent mergeEvents(
+            ObjectEvent known, ObjectEvent added, GatewayToReplica.UnconfirmedEventReport report) {
+        return known.rawValue() != added.rawValue()
+                        && Objects.equals(
+                                report.activeAtLogTimeMs(), GatewayToReplica.UnconfirmedEventReport.UNDATED_MS)
+                ? new ObjectEvent(known.point(), known.address(), ObjectEvent.UNCONFIRMED_VALUE)
+                : known;
     }
 
     private static List<Object> createObjectKey(ObjectEvent event) {

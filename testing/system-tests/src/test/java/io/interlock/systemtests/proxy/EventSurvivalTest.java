@@ -425,6 +425,34 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(getState().getPointStatus("EARTH").reading().isUnknown()).isTrue();
     }
 
+    /** The cache reaches the value of the logged event, and never that of the later one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loggedEventDoesNotConfirmACacheAfterALaterOneThatT2HasForced(boolean isWriterKilled) throws IOException {
+        startProxy("");
+        outstation.active.sendAsdu("0301 0300 0500 020000 01");
+        runForMs(2_000);
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        outstation.queuesEvents = true;
+        outstation.setPosition(2, "01");
+        outstation.active.sendAsdu(FEEDER_CLOSED);
+        runForMs(12_000);
+        if (isWriterKilled) {
+            gateways.get(getLink().activeGateway()).kill();
+        }
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(10_000);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.UNCONFIRMED);
+        if (!isWriterKilled) {
+            outstation.setPosition(2, "02");
+            runForMs(3_000);
+            assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.CLOSED);
+        }
+    }
+
     @Test
     void standbyForgetsAnEventThatAReplyHasConfirmedWithoutAQuorum() throws IOException {
         startProxy("");

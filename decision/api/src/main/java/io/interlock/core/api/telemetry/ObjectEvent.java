@@ -13,6 +13,9 @@ public record ObjectEvent(
         int address,
         int rawValue,
         @SinceLevel(value = 4, omittable = true) boolean mayBeOutdated) {
+    /** The {@code rawValue} for reports that contradict each other. No reply agrees with it. */
+    public static final int UNCONFIRMED_VALUE = Integer.MIN_VALUE;
+
     public ObjectEvent(String point, int address, int rawValue) {
         this(point, address, rawValue, false);
     }
