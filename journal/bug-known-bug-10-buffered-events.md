@@ -57,7 +57,8 @@ A version that sent these messages through any replica passed its tests, and was
 
 **Cost.** Three message types between gateways, and a connection between all gateways that have IEC 104 stations. With an absent SCADA, a station whose
 events exceed k frames for each round trip to both the leader and the standby is stale. A gateway that reaches no other process takes only k frames for each t2, so
-the RTU's own buffer can overflow.
+the RTU's own buffer can overflow. Events also wait while a new leader gets the logs. With 420 stations, 50,000 updates a second and a SCADA that had been absent
+for 80 s, a leader kill made up to 5 stations stale for about 1.5 s, and none before the fix (one run each, 4 cores).
 
 **Tests.** These failed before: `EventSurvivalTest.eventsSurviveTheirGatewayWithoutAQuorum`, `restartedStandbyGetsALargeLogWithoutAQuorum`,
 `onlyT2OrTheMasterReleasesEventsWithoutAnotherProcess` and `doesNotBelieveACacheAfterAnEventThatT2HasForced`, and
