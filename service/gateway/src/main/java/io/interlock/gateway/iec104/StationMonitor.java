@@ -60,6 +60,9 @@ final class StationMonitor {
     /** When each object last changed on the current connection. Another gateway's event of such an object may be older. */
     private final Map<UnconfirmedEvent, Long> changeTimesNs = new HashMap<>();
 
+    /** The events that were adopted from announcements since the last report of the leader or start of a connection. */
+    private final Set<UnconfirmedEvent> announcedEvents = new HashSet<>();
+
     private List<ObjectEvent> publishedEvents = List.of();
     private List<ObjectEvent> otherGatewayEvents = List.of();
     private boolean isPublicationSuperseded;
@@ -136,6 +139,8 @@ final class StationMonitor {
 
     void recordTransferStart(StationReadings connectionReadings) {
         readings = connectionReadings;
+        announcedEvents.clear();
+        reporter.setUndatedEvents(station.getId(), List.of());
     }
 
     /** Records that the station has answered a request that was sent at {@code sendTimeNs}. */
@@ -254,6 +259,9 @@ final class StationMonitor {
                 .toList();
         // The leader retains only the latest report for gateways that connect later.
         isPublicationSuperseded = true;
+        if (!received.isReplay()) {
+            announcedEvents.clear();
+        }
         Map<UnconfirmedEvent, Integer> values = indexValues(otherGatewayEvents);
         Map<UnconfirmedEvent, Integer> previousValues = indexValues(previous);
         boolean isOnlyReceiver = station.settings().usesSingleActiveConnection();
@@ -284,20 +292,20 @@ final class StationMonitor {
         updateAlarm();
     }
 
-    /** Without a leader, nothing orders the gateways' events. A started connection therefore discards none, and keeps its own. */
+    /** Without a leader, nothing orders the gateways' events. This gateway therefore keeps its own. */
     private void adoptAnnouncedEvents(DiagnosisReporter.EventChanges changes) {
-        Set<UnconfirmedEvent> replacedEvents = new HashSet<>();
+        if (readings != null && station.settings().usesSingleActiveConnection()) {
+            return;
+        }
         for (ObjectEvent removed : changes.removedEvents()) {
             UnconfirmedEvent event = events.get(new ObjectKey(removed.point(), removed.address()));
             if (event != null
                     && event.isAdopted()
                     && (event.getRawValue() == removed.rawValue() || event.getRawValue() == RawValue.UNCONFIRMED)) {
-                replacedEvents.add(event);
+                event.discardEvent();
             }
         }
-        if (readings == null) {
-            replacedEvents.forEach(UnconfirmedEvent::discardEvent);
-        }
+
         for (ObjectEvent added : changes.addedEvents()) {
             UnconfirmedEvent event = events.get(new ObjectKey(added.point(), added.address()));
             if (event == null
@@ -308,12 +316,21 @@ final class StationMonitor {
                             added.mayBeOutdated() || station.settings().usesSingleActiveConnection())) {
                 continue;
             }
-            boolean hasUnorderedEvent =
-                    event.isChange() && event.getRawValue() != added.rawValue() && !replacedEvents.contains(event);
+            boolean hasUnorderedEvent = event.isChange() && event.getRawValue() != added.rawValue();
             event.adoptChange(hasUnorderedEvent ? RawValue.UNCONFIRMED : added.rawValue());
+            announcedEvents.add(event);
             if (readings != null) {
                 readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());
             }
+        }
+        if (readings == null) {
+            List<ObjectEvent> adopted = new ArrayList<>();
+            events.forEach((key, event) -> {
+                if (event.isChange() && event.isAdopted() && announcedEvents.contains(event)) {
+                    adopted.add(new ObjectEvent(key.point(), key.address(), event.getRawValue()));
+                }
+            });
+            reporter.setUndatedEvents(station.getId(), adopted);
         }
     }
 

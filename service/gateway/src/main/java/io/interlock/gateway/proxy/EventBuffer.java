@@ -15,6 +15,7 @@ final class EventBuffer {
     private final Runnable acknowledgementListener;
     private int objectCount;
     private long lastSequence;
+    private boolean isIncomplete;
     private long transmittedSequence;
 
     /**
@@ -50,8 +51,18 @@ final class EventBuffer {
         return previousCount - objectCount;
     }
 
+    /** Keeps the entries from the SCADA until {@link #prependEvents}, because older events must precede them. */
+    void markIncomplete() {
+        isIncomplete = true;
+    }
+
+    boolean isIncomplete() {
+        return isIncomplete;
+    }
+
     /** Inserts the events of earlier connections, renumbers all entries, and returns the number of dropped objects. */
     int prependEvents(List<byte[]> asdus) {
+        isIncomplete = false;
         List<Entry> laterEntries = List.copyOf(entries);
         removeEntries(lastSequence);
         int droppedCount = 0;

@@ -34,7 +34,7 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
 
     private static final long COPY_CHECK_INTERVAL_NS = SECONDS.toNanos(1);
 
-    /** A gateway that has announced the loss of its leader within this time has sent its logs too. */
+    /** A gateway that has announced itself within this time, while either end had no leader, has sent its logs too. */
     private static final long MAX_PEER_SILENCE_NS = SECONDS.toNanos(1);
 
     /** After a longer time without a source of updates, the writer may have relayed later events than a copy has. */

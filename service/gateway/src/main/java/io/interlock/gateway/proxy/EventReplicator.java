@@ -127,16 +127,15 @@ final class EventReplicator {
     /** Call it when the outstation has confirmed STARTDT. {@code links} are those that read the buffer. */
     void startReplication(Supplier<List<ScadaLink>> links) {
         setPhase(Phase.CLAIMING);
+        buffer.markIncomplete();
         timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
         claimLog(inherited -> {
             hasInheritedBroadcastFailure = inherited.hasBroadcastFailed();
-            // A SCADA that has started this connection without a leader may already have later events.
-            if (buffer.getLastSequence() == 0 || links.get().stream().noneMatch(ScadaLink::isStarted)) {
-                long previousSequence = buffer.getLastSequence();
-                proxy.metrics().droppedEvents().increment(buffer.prependEvents(inherited.asdus()));
-                renumberFrames(buffer.getLastSequence() - previousSequence);
-                links.get().forEach(link -> buffer.getEntries().forEach(link::sendEntry));
-            }
+
+            long previousSequence = buffer.getLastSequence();
+            proxy.metrics().droppedEvents().increment(buffer.prependEvents(inherited.asdus()));
+            renumberFrames(buffer.getLastSequence() - previousSequence);
+            links.get().forEach(link -> buffer.getEntries().forEach(link::sendEntry));
         });
     }
 

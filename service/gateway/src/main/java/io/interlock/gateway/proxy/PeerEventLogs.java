@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the event logs to the other gateways while there is no leader, or it is too slow. Use it on the uplink's event loop. */
+/** Copies the event logs to the other gateways while either end has no leader, or the leader is too slow. Use it on the uplink's event loop. */
 final class PeerEventLogs implements GatewayChannel.Listener {
     /** A report is lost with its connection, so all logs are then sent again. */
     private static final long RECEIPT_TIMEOUT_NS = SECONDS.toNanos(2);
@@ -48,6 +48,7 @@ final class PeerEventLogs implements GatewayChannel.Listener {
     private static final class Peer {
         final long instanceId;
         boolean hasAllLogs;
+        boolean isLeaderless;
         final EventLogSender sender = new EventLogSender(/* splitsLargeUpdates= */ true);
 
         @Nullable
@@ -66,11 +67,11 @@ final class PeerEventLogs implements GatewayChannel.Listener {
         this.logs = logs;
     }
 
-    /** Passes true to {@code listener} if another gateway stores the current log of {@code station}. With a leader, it is sent only if {@code isUrgent}. */
+    /** Passes true to {@code listener} if another gateway stores the current log of {@code station}. If both have a leader, it is sent only if {@code isUrgent}. */
     void submitLog(String station, Consumer<Boolean> listener, boolean isUrgent) {
         listenersByStation.put(station, listener);
         peersByGateway.forEach((gateway, peer) -> {
-            if (isUrgent || leader.isLeaderless()) {
+            if (isUrgent || leader.isLeaderless() || peer.isLeaderless) {
                 peer.sender.markChanged(station);
                 sendReport(gateway, peer);
             } else {
@@ -88,7 +89,7 @@ final class PeerEventLogs implements GatewayChannel.Listener {
         peersByGateway.values().forEach(peer -> peer.sender.discardChanges(station));
     }
 
-    /** Returns the time since another gateway last announced that it has no leader, and therefore sends its logs here, or {@link Long#MAX_VALUE}. */
+    /** Returns the time since another gateway's last announcement while either end had no leader, so that it sends its logs here, or {@link Long#MAX_VALUE}. */
     long getSilenceNs() {
         return lastAnnouncementNs == null ? Long.MAX_VALUE : leader.getLoop().getMonotonicTimeNs() - lastAnnouncementNs;
     }
@@ -105,7 +106,8 @@ final class PeerEventLogs implements GatewayChannel.Listener {
 
     private void applyAnnouncement(String gateway, GatewayToGateway.Announcement announcement) {
         long nowNs = leader.getLoop().getMonotonicTimeNs();
-        if (announcement.isLeaderless()) {
+        boolean needsAllLogs = announcement.isLeaderless() || leader.isLeaderless();
+        if (needsAllLogs) {
             lastAnnouncementNs = nowNs;
         }
         Peer peer = peersByGateway.get(gateway);
@@ -115,11 +117,12 @@ final class PeerEventLogs implements GatewayChannel.Listener {
             peer = new Peer(announcement.instanceId());
             peersByGateway.put(gateway, peer);
         }
-        if (leader.isLeaderless() && !peer.hasAllLogs) {
+        peer.isLeaderless = announcement.isLeaderless();
+        if (needsAllLogs && !peer.hasAllLogs) {
             logs.listSharedStations().forEach(peer.sender::markChanged);
             sendReport(gateway, peer);
         }
-        peer.hasAllLogs = leader.isLeaderless();
+        peer.hasAllLogs = needsAllLogs;
     }
 
     private void applyCopies(String gateway, GatewayToGateway.EventLogCopies copies) {

@@ -95,7 +95,7 @@ final class ScadaLink {
     void sendEntry(Entry entry) {
         if (queuedObjectCount >= MAX_QUEUED_OBJECTS) {
             connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
-        } else if (link.isStarted()) {
+        } else if (link.isStarted() && (entry.sequence() == Entry.UNBUFFERED || !events.isIncomplete())) {
             unsentValues.recordSent(entry, loop.getMonotonicTimeNs());
             enqueueEntry(entry);
             sendQueuedEntries();

@@ -7,9 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 
-/** The unconfirmed events of the other gateways, as they announced them without a leader. The next leader gets them too. */
+/** The unconfirmed events of the other gateways, as they announced them while this one had no leader. */
 final class AnnouncedEvents {
     private final Map<String, Entry> entriesByStation = new TreeMap<>();
 
@@ -42,10 +41,6 @@ final class AnnouncedEvents {
 
     void removeStation(String station) {
         entriesByStation.remove(station);
-    }
-
-    void forEachStation(BiConsumer<String, List<ObjectEvent>> action) {
-        entriesByStation.forEach((station, entry) -> action.accept(station, entry.events()));
     }
 
     private static List<ObjectEvent> subtractEvents(List<ObjectEvent> events, List<ObjectEvent> excludedEvents) {

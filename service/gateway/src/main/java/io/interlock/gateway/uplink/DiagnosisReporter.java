@@ -26,6 +26,7 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final Map<String, Consumer<ReplicaToGateway.UnconfirmedEvents>> eventListenersByStation =
             new ConcurrentHashMap<>();
     private final Map<String, Consumer<EventChanges>> announcementListenersByStation = new ConcurrentHashMap<>();
+    private final Map<String, List<ObjectEvent>> undatedEventsByStation = new TreeMap<>();
     private final AnnouncedEvents announcedEvents = new AnnouncedEvents();
     private boolean isProblemReportScheduled;
 
@@ -40,9 +41,8 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         peers.setEventSupplier(this::getEventsByStation);
         peers.addListener((gateway, message) -> {
             // A leader orders the reports, which a gateway that resumes from a pause may have outdated.
-            if (message instanceof GatewayToGateway.Announcement announcement
-                    && announcement.isLeaderless()
-                    && leader.isLeaderless()) {
+            if (message instanceof GatewayToGateway.Announcement announcement && leader.isLeaderless()) {
+
                 announcedEvents
                         .applyAnnouncement(announcement)
                         .forEach((station, changes) -> announcementListenersByStation
@@ -80,6 +80,13 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         });
     }
 
+    /** Sets the announced events of {@code station} that the next leader gets, because no connection of this gateway reports them. */
+    public void setUndatedEvents(String station, List<ObjectEvent> events) {
+        leader.getLoop()
+                .execute(() ->
+                        undatedEventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events));
+    }
+
     /** Runs {@code task} on another thread once the reported events of {@code station} would survive this gateway. */
     public void runAfterCommit(String station, Runnable task) {
         leader.getLoop().execute(() -> leader.runAfterCommit(station, task));
@@ -93,7 +100,7 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     public void onNewLeader() {
         sendProblems();
 
-        announcedEvents.forEachStation(
+        undatedEventsByStation.forEach(
                 (station, events) -> leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(
                         station, events, true, GatewayToReplica.UnconfirmedEventReport.UNDATED_MS)));
         eventsByStation.forEach((station, report) -> sendEvents(station, report, true));
@@ -105,6 +112,7 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
             if (!unconfirmed.isReplay()) {
                 eventsByStation.remove(unconfirmed.station());
                 announcedEvents.removeStation(unconfirmed.station());
+                undatedEventsByStation.remove(unconfirmed.station());
             }
             eventListenersByStation
                     .getOrDefault(unconfirmed.station(), events -> {})

@@ -91,9 +91,9 @@ public final class GatewayChannel {
     }
 
     private void sendAnnouncement() {
-        boolean isLeaderless = leader.isLeaderless();
-        Announcement announcement = new Announcement(
-                instanceId, ++lastSequence, isLeaderless, isLeaderless ? eventSupplier.get() : Map.of());
+
+        Announcement announcement =
+                new Announcement(instanceId, ++lastSequence, leader.isLeaderless(), eventSupplier.get());
         connections.forEach(connection -> connection.accept(announcement));
     }
 }

@@ -24,7 +24,7 @@ public sealed interface GatewayToGateway
      *
      * @param instanceId changes when the sender restarts
      * @param sequence increases within one {@code instanceId}
-     * @param eventsByStation if {@code isLeaderless}, the changes that the sender has received as events, and that no reply has confirmed
+     * @param eventsByStation the changes that the sender has received as events, and that no reply has confirmed
      */
     record Announcement(
             long instanceId, long sequence, boolean isLeaderless, Map<String, List<ObjectEvent>> eventsByStation)

@@ -454,6 +454,71 @@ class EventSurvivalTest extends AbstractProxyTest {
     }
 
     @Test
+    void queuedEventFollowsTheInheritedOnesWithoutALeader() throws IOException {
+        startGateways(PROXY);
+        String standby = getStandbyGateway();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        List<String> events = new ArrayList<>(sendEvents(20));
+        gateways.get(getLink().activeGateway()).kill();
+        runForMs(2_000);
+        events.add(createEvent());
+        LinkEnd session = outstation.findSession(standby);
+        // The gateway reads the confirmation of STARTDT and the event together.
+        rtuProcess.schedulePeriodically(MICROSECONDS.toNanos(20), () -> {
+            if (session.isStarted() && session.sent.isEmpty()) {
+                gateways.get(standby).pause();
+                session.sendAsdu(events.getLast());
+                world.schedule(MILLISECONDS.toNanos(5), gateways.get(standby)::resume);
+            }
+        });
+
+        scada = connectMaster(standby);
+        runForMs(1_000);
+
+        assertThat(scada.received).isEqualTo(events);
+    }
+
+    @Test
+    void standbyWithoutALeaderGetsTheLogOfAGatewayThatHasOne() throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        group.getReplicas().forEach(replica -> world.partition(second, replica.getId()));
+        runForMs(7_000);
+        List<String> events = sendEvents(20);
+        outstation.active.connection.close("test");
+        world.partition(first, "rtu");
+        runForMs(3_000);
+
+        scada = connectMaster(second);
+        runForMs(1_000);
+
+        assertThat(scada.received).isEqualTo(events);
+    }
+
+    /** Both gateways poll. */
+    @Test
+    void announcementOfADeadGatewayDoesNotOutliveALaterMovement() throws IOException {
+        outstation.evictsConnections = false;
+        startGateways("'singleActiveConnection': false");
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        runForMs(3_000);
+        outstation.findSession("g1").sendAsdu(FEEDER_OPEN);
+        runForMs(700);
+        gateways.get("g1").kill();
+        outstation.active = outstation.findSession("g2");
+        outstation.setPosition(2, "01");
+        runForMs(3_000);
+        outstation.setPosition(2, "02");
+        runForMs(40_000);
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(20_000);
+
+        assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.CLOSED);
+    }
+
+    @Test
     void standbyForgetsAnEventThatAReplyHasConfirmedWithoutAQuorum() throws IOException {
         startProxy("");
         group.getReplicas().forEach(SimulatedReplica::cutPower);

@@ -1,0 +1,8 @@
+# proxy-120: A standby without a leader erased a log that it could have had
+
+- **Found by:** The model-run test of the exchange of events between gateways.
+- **Symptom:** The standby was cut off from the replicas, and the SCADA started it. It lacked all events of the other gateway, and its empty log replaced the leader's.
+- **Cause:** A gateway sent its logs directly only if it had no leader itself.
+- **Fix:** It sends them if either end has none.
+- **Cost:** That traffic, for as long as one gateway is cut off.
+- **Test:** `EventSurvivalTest.standbyWithoutALeaderGetsTheLogOfAGatewayThatHasOne` failed without the fix.
