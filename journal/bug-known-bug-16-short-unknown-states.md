@@ -2,11 +2,28 @@
 
 **Found by** the project's own fault runs.
 
-**Symptom.** If only the leader's gateway connections close, all stations are unknown until the handover. Shorter cases are a 9.6 kbit/s link
-during switching, a double failure at a lag of 1.5 s, and a jump of log time.
+## Closed connections to the leader
 
-**Cause.** The leader cannot tell closed connections from dead gateways; see [the rejected designs](recovery.md#closed-gateway-connections).
+If only the leader's gateway connections close, all stations are unknown until the handover. The leader cannot tell closed connections from dead gateways;
+see [the rejected designs](recovery.md#closed-gateway-connections). It was reproduced in the simulation, and no fix was attempted.
+`GatewayChangeTest.stationStaysKnownWhenOnlyTheConnectionsToTheLeaderClose` is the expected failure.
 
-**Tried.** The first case was reproduced in the simulation. No fix was attempted, and the other three were not run again.
+## 9.6 kbit/s with TLS
 
-**Test.** `GatewayChangeTest.stationStaysKnownWhenOnlyTheConnectionsToTheLeaderClose` is the expected failure.
+A station of 110 points is briefly stale while it switches. That is no regression: the performance page of 3.1.0 reports it, from
+[a run with an age of 2.11 s](real-outstations.md#96-kbits). A command's responses and events do not fit between two replies.
+
+**Tried.** Polling sooner, on the simulated line of `Iec104SlowLineTest`:
+
+| Line | Poll interval (ms) | Greatest age (ms) |
+| --- | --- | --- |
+| plaintext | 900 | 1,911 |
+| TLS | 900 | 2,056 |
+| TLS | 800, 500 | 2,012 |
+
+From 800 ms the line is saturated. It is still stale, so the schedule was left as it is.
+`Iec104SlowLineTest.staysFreshWithTls` is the expected failure.
+
+## Other cases
+
+A double failure at a lag of 1.5 s, and a jump of log time, were not run again.

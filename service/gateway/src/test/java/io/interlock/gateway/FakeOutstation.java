@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** A scripted IEC 104 station A with the addresses of {@link #POINT_LIST}. */
 final class FakeOutstation implements ConnectionHandler {
@@ -36,6 +37,10 @@ final class FakeOutstation implements ConnectionHandler {
     Runnable startHandler = () -> {};
     int connectionCount;
     long lagMs;
+
+    /** Returns the further delay of each sent frame. */
+    ToLongFunction<byte[]> transmissionDelayNs = frame -> 0;
+
     private final SimulatedProcess process;
     private Connection connection;
     private LinkLayer link;
@@ -89,7 +94,9 @@ final class FakeOutstation implements ConnectionHandler {
 
     void sendFrame(byte[] frame) {
         Connection target = connection;
-        process.schedule(TimeUnit.MILLISECONDS.toNanos(lagMs), () -> target.send(frame));
+        process.schedule(
+                TimeUnit.MILLISECONDS.toNanos(lagMs) + transmissionDelayNs.applyAsLong(frame),
+                () -> target.send(frame));
     }
 
     void confirmRequest(Asdu request) {

@@ -20,10 +20,12 @@ import io.interlock.core.state.table.TrackedPermit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +56,8 @@ final class TelemetryFilter {
     private final List<CommandReport> standbyCommands = new ArrayList<>();
     private final List<MovementCursor> movementCursors = new ArrayList<>();
     private final List<SkippedRange> skippedRanges = new ArrayList<>();
+    private final Map<String, List<String>> changedPointsByStation = new LinkedHashMap<>();
+    private final BitSet interimStations = new BitSet();
     private Set<String> followedStations = Set.of();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
@@ -83,6 +87,7 @@ final class TelemetryFilter {
             if (stationIds.findIndex(report.station()) != IdIndex.ABSENT && trimmer.isWellFormed(report)) {
                 StreamMerger merger = progress.getMerger(report.station());
                 merger.addStandbyReport(gateway, report, logTimeMs);
+                progress.getTakeoverEvidence(report.station()).addReport(gateway, report, logTimeMs);
                 merger.drainCursors(movementCursors);
                 progress.addUnloggedReport(gateway, report);
                 report.commands().forEach(command -> addStandbyCommand(report, command));
@@ -161,6 +166,9 @@ final class TelemetryFilter {
         StationStream stream = stations.getStream(station);
         boolean hasGap = hasGap(stream, report);
         StreamMerger merger = progress.getMerger(report.station());
+        TakeoverEvidence evidence = progress.getTakeoverEvidence(report.station());
+        evidence.addReport(gateway, report, logTimeMs);
+        List<String> changedPoints = hasGap ? evidence.findChangedPoints(gateway) : null;
         StationReport accepted = acceptReport(station, stream, merger.addReport(gateway, report, logTimeMs));
         if (accepted != null) {
             if (merger.takeDiscardedClose(gateway) || (hasGap && !merger.coversGap(gateway))) {
@@ -170,8 +178,31 @@ final class TelemetryFilter {
             updatedMergers.add(merger);
         } else {
             progress.addUnloggedReport(gateway, report);
+            if (changedPoints != null
+                    && addInterimReport(station, stream, report)
+                    && merger.takeDiscardedClose(gateway)) {
+                stationsWithGap.add(report.station());
+            }
+        }
+        if (changedPoints != null && acceptedStations.get(station)) {
+            changedPointsByStation.put(report.station(), changedPoints);
         }
         merger.drainCursors(movementCursors);
+    }
+
+    /** Returns true if {@code report}, which is too old for a takeover, has confirmed the logged readings. */
+    private boolean addInterimReport(int station, StationStream stream, StationReport report) {
+        StationReport interim = hasCurrentSnapshot(report)
+                ? progress.getTakeoverEvidence(report.station())
+                        .createInterimReport(report, findNewerWatermark(stream, report))
+                : null;
+        if (interim != null) {
+            acceptedReports.add(
+                    trimmer.trimReport(station, interim, interim.fromSequence(), true, interim.watermark()));
+            acceptedStations.set(station);
+            interimStations.set(station);
+        }
+        return interim != null;
     }
 
     /** Adds a report of the station link, whose stream either gateway can continue. */
@@ -243,7 +274,7 @@ final class TelemetryFilter {
             dueSnapshots.add(report.station());
         }
         boolean usesSnapshot = hasCurrentSnapshot(report)
-                && (isSameEpoch ? report.toSequence() >= stream.sequence() : isLaterEpoch(stream, watermark));
+                && (isSameEpoch ? report.toSequence() >= stream.sequence() : isLaterEpoch(stream, report, watermark));
         if (usesSnapshot) {
             snapshotRequests.remove(report.station());
             dueSnapshots.remove(report.station());
@@ -303,8 +334,11 @@ final class TelemetryFilter {
      * Epochs have no order. But an epoch that answered a probe sent after the applied epoch's last data arrived cannot
      * be the earlier one, so adopting it never reverts a reading.
      */
-    private static boolean isLaterEpoch(StationStream stream, @Nullable Watermark watermark) {
-        return stream.coverage() == Coverage.NONE || (watermark != null && watermark.logTimeMs() > stream.lastDataMs());
+    private boolean isLaterEpoch(StationStream stream, StationReport report, @Nullable Watermark watermark) {
+        long lastDataMs = followedStations.contains(report.station())
+                ? progress.getTakeoverEvidence(report.station()).getLastDataMs(report.epoch())
+                : stream.lastDataMs();
+        return stream.coverage() == Coverage.NONE || (watermark != null && watermark.logTimeMs() > lastDataMs);
     }
 
     private @Nullable Watermark findNewerWatermark(StationStream stream, StationReport report) {
@@ -355,7 +389,10 @@ final class TelemetryFilter {
                     List.copyOf(stationsWithGap),
                     List.copyOf(standbyCommands),
                     List.copyOf(movementCursors),
-                    List.copyOf(skippedRanges)));
+                    List.copyOf(skippedRanges),
+                    new TreeMap<>(changedPointsByStation)));
+            changedPointsByStation.clear();
+            interimStations.clear();
             movementCursors.clear();
             skippedRanges.clear();
             standbyCommands.clear();
@@ -371,6 +408,7 @@ final class TelemetryFilter {
         }
         return acceptedStations.stream()
                 .filter(station -> followedStations.contains(stationIds.getId(station))
+                        && !interimStations.get(station)
                         && !gateway.equals(stations.getStream(station).activeGateway()))
                 .mapToObj(stationIds::getId)
                 .toList();

@@ -18,6 +18,7 @@ final class TelemetryProgress {
     private final InterlockState state;
     private final StreamMerger.TermStart termStart;
     private final Map<String, StreamMerger> mergersByStation = new HashMap<>();
+    private final Map<String, TakeoverEvidence> takeoverEvidenceByStation = new HashMap<>();
     private final Map<String, Set<String>> dueSnapshotsByGateway = new HashMap<>();
     private final Map<String, Map<String, DeferredSnapshot>> deferredSnapshotsByGateway = new HashMap<>();
     private final Map<String, BridgedGap> gapsByStation = new HashMap<>();
@@ -61,6 +62,11 @@ final class TelemetryProgress {
 
     private Set<StreamMerger> getUnloggedMergers(String gateway) {
         return unloggedMergersByGateway.computeIfAbsent(gateway, absent -> new LinkedHashSet<>());
+    }
+
+    /** {@code station} must be in the model. */
+    TakeoverEvidence getTakeoverEvidence(String station) {
+        return takeoverEvidenceByStation.computeIfAbsent(station, absent -> new TakeoverEvidence(state, station));
     }
 
     /** Returns the mutable map of the snapshots of {@code gateway} that wait behind a gap, by station. */

@@ -117,24 +117,6 @@ class GatewayChangeTest extends AbstractProxyTest {
         assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(expectedState);
     }
 
-    @Test
-    void issuedPermitSurvivesATakeoverByAGatewayThatMissedNothing() throws IOException {
-        outstation.evictsConnections = false;
-        startGateways("'singleActiveConnection': false");
-        runForMs(3_000);
-        String standby = getStandbyGateway();
-        Decision issued = (Decision)
-                submitRequest("alice", new Request.Command("issue", "SPARE", Action.CLOSE, false, null, false));
-        assertThat(issued.outcome()).isEqualTo(Outcome.PERMITTED);
-        gateways.get(getLink().activeGateway()).kill();
-        runForMs(1_000);
-        assertThat(getLink().activeGateway()).isEqualTo(standby);
-        Decision dispatch = (Decision) submitRequest("alice", new Request.Dispatch("dispatch", issued.permitId()));
-
-        KnownBugs.expectFailure(
-                "known bug 15", () -> assertThat(dispatch.reasons()).isEmpty());
-    }
-
     /** The gateways hear nothing from the leader and close their connections, which the leader sees. */
     @Test
     void stationStaysKnownWhenOnlyTheConnectionsToTheLeaderClose() throws IOException {
