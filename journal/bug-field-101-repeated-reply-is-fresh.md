@@ -7,7 +7,7 @@ close onto an earth was dispatched (field-101). On a fast one, each connection e
 
 **Cause.** The first poll was sent at the confirmation of STARTDT, and replies have no request id.
 
-**Fix.** `StartBarrier` delays it until k frames have arrived, or a TESTFR is confirmed and the line has been idle for 50 ms. A response that fits no
+**Fix.** `StartBarrier` delays it until a TESTFR is confirmed and the line has been idle for 50 ms ([or stays busy](bug-field-110-old-reply-behind-backlog.md)). A response that fits no
 request still ends the connection. It now also makes the readings unknown, and the next connection waits for 1 s.
 
 **Rejected.** A timer alone is too short for one frame at 9.6 kbit/s, or too long for an opening during a takeover. The receive sequence number does not mark a
@@ -15,7 +15,7 @@ repeated frame, which can acknowledge the poll.
 
 **Not covered.** An RTU that is silent for over 50 ms, and confirms the TESTFR, before it starts to repeat. Its old reply counts until the real one arrives.
 
-**Cost.** The first poll of a connection is one round trip later, and at least 50 ms. With steady traffic it waits for up to k frames. An RTU must confirm TESTFR.
+**Cost.** The first poll of a connection is one round trip later, and at least 50 ms. With steady traffic it waits for 12 frames, and on a slow line for up to 2 s. An RTU must confirm TESTFR.
 
 **Tests.** `Iec104RepeatedReplyTest` and `Iec104ExecutionTest.recoversAtAStationThatRepeatsItsUnacknowledgedReplies` failed without the fix. The simulator has `REPEATED_REPLIES`.
 

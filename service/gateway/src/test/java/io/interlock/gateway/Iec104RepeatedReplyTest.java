@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** After each STARTDT, the outstation repeats a reply that shows A.Q0 open. The switch has closed since. */
 class Iec104RepeatedReplyTest extends AbstractIec104Test {
     private final Deque<Asdu> sendQueue = new ArrayDeque<>();
+    private int backlogFrameCount;
 
     /** Test frames overtake the send queue. */
     @ParameterizedTest
@@ -29,6 +30,18 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
 
         assertStaysFresh("A", 10_000);
         assertThat(leader.getValues("A.Q0")).containsOnly(PointValue.CLOSED);
+        assertThat(station.connectionCount).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "20", "48"})
+    void oldReplyBehindABacklogCountsForNoPoll(int frameIntervalMs) {
+        backlogFrameCount = 60;
+        startRepeatingStation(0, frameIntervalMs);
+        runForMs(8_000);
+
+        assertStaysFresh("A", 10_000);
+        assertThat(leader.getValues("A.Q0")).doesNotContain(PointValue.OPEN).endsWith(PointValue.CLOSED);
         assertThat(station.connectionCount).isOne();
     }
 
@@ -51,7 +64,7 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
             }
         });
         dialStation(Map.of());
-        runForMs(4_000);
+        runForMs(7_000);
 
         assertStaysFresh("A", 2_000);
     }
@@ -61,6 +74,10 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
         int[] ticksUntilSend = {0};
         station.startHandler = () -> {
             sendQueue.clear();
+            for (int index = 0; index < backlogFrameCount; index++) {
+                sendQueue.add(FakeOutstation.createReading(
+                        AsduType.M_ME_NC_1, Cause.SPONTANEOUS, 3, Float.floatToIntBits(132), 0));
+            }
             queueReply(InformationObject.DOUBLE_OFF);
             ticksUntilSend[0] = startDelayMs;
         };

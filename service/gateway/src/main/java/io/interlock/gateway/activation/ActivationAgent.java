@@ -108,6 +108,10 @@ public final class ActivationAgent implements ConnectionListener {
 
     @Override
     public boolean tryStartDialing() {
+        // After a restart, only a leader could tell this gateway that its connection would evict the active one.
+        if (client.isLeaderless() && client.isActiveAtPeer(stations.getFirst())) {
+            return false;
+        }
         boolean isAllowed = suspension.tryStartDialing(isLeaderlessActivationDue());
         reportSuspensionChange();
         return isAllowed;

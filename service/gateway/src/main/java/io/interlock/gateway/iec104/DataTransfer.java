@@ -191,8 +191,13 @@ final class DataTransfer {
     /** Call it after each command, frame and timer. */
     void sendDueRequests(long nowNs) {
         commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));
-        if (!startBarrier.tryPass(nowNs)) {
-            return;
+        if (!startBarrier.isPassed()) {
+            if (!startBarrier.tryPass(nowNs)) {
+                return;
+            }
+            if (startBarrier.wasLineBusy()) {
+                pollQueue.forEach(poller -> poller.expectOldReply(nowNs));
+            }
         }
         boolean isSelectOutstanding = commands.isSelectOutstanding();
         if (!isSelectOutstanding) {

@@ -69,7 +69,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         clockOriginNs = loop.getMonotonicTimeNs();
         link = new LinkLayer(
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
-        startBarrier = new StartBarrier(link, outstation.getLinkParameters().k(), hadSurplusResponse);
+        startBarrier = new StartBarrier(link, hadSurplusResponse);
         transfer = new DataTransfer(this, driver, loop, this::toStationClockMs, startBarrier);
         idleDetector = new IdleDetector(clockOriginNs);
 

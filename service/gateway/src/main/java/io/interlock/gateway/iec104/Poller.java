@@ -52,6 +52,7 @@ final class Poller {
     private boolean isSurplusReply;
     private boolean isPublished;
     private @Nullable String rejection;
+    private boolean isRejectionRepeated;
     private long lastResponseNs;
     private long lastCompletionNs;
     private long timeoutStartNs;
@@ -154,6 +155,11 @@ final class Poller {
         if (phase != Phase.TIMED_OUT && !objectsByAddress.isEmpty() && coversPolledPoints(request)) {
             ambiguousRequests.addInterrogation(request.commonAddress(), nowNs);
         }
+    }
+
+    /** Records that the next reply may answer a poll of the previous connection. */
+    void expectOldReply(long nowNs) {
+        ambiguousRequests.addUndatedRequest(nowNs);
     }
 
     void removeAmbiguousRequests(int respondingAddress) {
@@ -326,7 +332,8 @@ final class Poller {
         if (isResponsive(nowNs)) {
             return schedule.isTooSlow() ? schedule.describeSlowReply() : null;
         }
-        if (rejection != null) {
+        // On a slow link, one busy rejection between two replies is not the cause.
+        if (rejection != null && (isRejectionRepeated || !schedule.isTooSlow())) {
             return rejection;
         }
         if (phase == Phase.IDLE && !sender.isWindowOpen()) {
@@ -357,7 +364,8 @@ final class Poller {
                         .withOriginatorAddress(settings.getOriginatorAddress()));
         waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
-        isDiscarded = false;
+        ambiguousRequests.addPoll(nowNs);
+        isDiscarded = ambiguousRequests.isReplyUndated();
         isSurplusReply = false;
         isPublished = false;
         objectsByAddress.values().forEach(MonitoredObject::startPoll);
@@ -365,7 +373,6 @@ final class Poller {
             unterminatedReply.startReply(qualifier, objectsByAddress.keySet());
         }
         schedule.recordRequest(nowNs);
-        ambiguousRequests.addPoll(nowNs);
         restartTimeout(nowNs);
         return request;
     }
@@ -382,6 +389,7 @@ final class Poller {
 
     private void acceptRejection(Asdu response, long nowNs) {
         phase = Phase.IDLE;
+        isRejectionRepeated = rejection != null;
         rejection = "is rejected (" + Cause.describeRejection(response.cause())
                 + "); check common_address and interrogationGroup";
         if (!Cause.isError(response.cause())) {

@@ -7,8 +7,9 @@ import io.interlock.iec104.link.LinkLayer;
 
 /**
  * Delays the first interrogation of a connection. After STARTDT, some outstations repeat every ASDU that the previous connection
- * left unacknowledged, and an old reply would count for a new poll. Those are at most k frames, and precede all others. They
- * have arrived once a test frame, which was sent after the start, is confirmed on an idle line.
+ * left unacknowledged, and an old reply would count for a new poll. They precede all others, and
+ * have arrived once a test frame, which was sent after the start, is confirmed on an idle line. If the line does not become idle,
+ * the last reply of the previous connection may still be queued.
  */
 final class StartBarrier {
     /** The silence after the start and after each ASDU, for an outstation that confirms test frames at once, but sends its queue from a periodic task. */
@@ -22,24 +23,33 @@ final class StartBarrier {
     /** The longest round trip at which readings can stay fresh. */
     private static final long MAX_ROUND_TRIP_NS = SECONDS.toNanos(1);
 
+    /** The default k. It covers the replies that had arrived on the previous connection, without an acknowledgement. */
+    private static final int MIN_BUSY_FRAME_COUNT = 12;
+
+    /** A backlog at 9.6 kbit/s has longer intervals. It is awaited, because an undated reply costs such a line several seconds. */
+    private static final long FAST_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(45);
+
+    private static final long MAX_BUSY_DURATION_NS = SECONDS.toNanos(2);
+
     private final LinkLayer link;
-    private final int maxRepeatedCount;
     private final long minDurationNs;
+    private long startNs;
     private long earliestEndNs;
     private long testSentNs;
     private long receivedCountAtTest;
     private long lastAsduNs;
     private boolean isPassed;
+    private boolean wasLineBusy;
 
     /** {@code isExtended} is for an outstation that has sent more replies than polls on the previous connection. */
-    StartBarrier(LinkLayer link, int k, boolean isExtended) {
+    StartBarrier(LinkLayer link, boolean isExtended) {
         this.link = link;
-        maxRepeatedCount = k;
         minDurationNs = isExtended ? EXTENDED_DURATION_NS : MIN_DURATION_NS;
     }
 
     /** Call it when STARTDT is confirmed. Returns the delay after which {@link #tryPass} is due. */
     long startWaiting(long nowNs) {
+        startNs = nowNs;
         earliestEndNs = nowNs + minDurationNs;
         sendTestFrame(nowNs);
         return minDurationNs;
@@ -53,12 +63,15 @@ final class StartBarrier {
         return delayNs;
     }
 
-    /** Returns true once no repeated ASDU can follow. Call it after each frame and timer. */
+    /** Returns true once polls may start. Call it after each frame and timer. */
     boolean tryPass(long nowNs) {
         if (isPassed || !link.isStarted()) {
             return isPassed;
         }
-        if (link.getReceivedCount() >= maxRepeatedCount) {
+        long frameCount = link.getReceivedCount();
+        if (frameCount >= MIN_BUSY_FRAME_COUNT
+                && (nowNs - startNs < frameCount * FAST_FRAME_INTERVAL_NS || nowNs - startNs >= MAX_BUSY_DURATION_NS)) {
+            wasLineBusy = true;
             isPassed = true;
         } else if (!link.isTestOutstanding() && nowNs - earliestEndNs >= 0) {
             isPassed = link.getReceivedCount() == receivedCountAtTest || nowNs - lastAsduNs >= MIN_IDLE_NS;
@@ -71,6 +84,11 @@ final class StartBarrier {
 
     boolean isPassed() {
         return isPassed;
+    }
+
+    /** Returns true if the barrier was passed although an old reply may still follow. */
+    boolean wasLineBusy() {
+        return wasLineBusy;
     }
 
     boolean isOverdue(long nowNs) {

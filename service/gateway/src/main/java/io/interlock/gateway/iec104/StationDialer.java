@@ -78,7 +78,7 @@ final class StationDialer implements Cancellable {
         }
         if (!listener.tryStartDialing()) {
             monitors.forEach(monitor -> monitor.setProblem(
-                    "this gateway dials only to take over, because the station keeps only its newest connection"));
+                    "this gateway dials only to take over, so that it does not evict the active connection"));
             loop.schedule(SUSPENSION_CHECK_INTERVAL_NS, this::startAttempt);
             return;
         }

@@ -145,7 +145,10 @@ final class ActiveGatewaySelector {
     private void recordSocketEvidence(@Nullable Member previous, Member member, long nowNs) {
         if (previous == null && member.isSuspensionReported) {
             socketEvictions.adoptConfirmation();
-        } else if (previous != null && previous.phase.isConnected() != member.phase.isConnected()) {
+        } else if (previous != null
+                && (member.phase.isConnected() ? !previous.phase.isConnected() : previous.phase.isStarted())) {
+            // The loss of a connection that never started is no evidence: a restarting outstation may accept and close
+            // each one.
             boolean wasSuspected = socketEvictions.isSuspected();
             socketEvictions.recordTransition(member.gateway, member.phase.isConnected(), nowNs);
             if (!wasSuspected && socketEvictions.isSuspected()) {
@@ -214,6 +217,7 @@ final class ActiveGatewaySelector {
                 membersByGateway.values().stream()
                         .filter(member -> member.phase.isConnected()
                                 && member.phase != Phase.SILENT
+                                && !hasSlowerUplink(member)
                                 && environment.isGatewayResponsive(member.gateway))
                         .count(),
                 nowNs);
@@ -245,11 +249,18 @@ final class ActiveGatewaySelector {
 
     /** A stale station whose data still flows has a busy link, which a takeover would only load further, unless the delay is in the gateway's uplink. */
     private boolean hasFailed(Member active) {
-        Member standby = findStandbyMember();
         return (active.phase == Phase.SILENT
                         || !environment.isGatewayResponsive(active.gateway)
-                        || (standby != null && environment.hasSlowerUplink(active.gateway, standby.gateway)))
+                        || hasSlowerUplink(active))
                 && stations.stream().noneMatch(environment::isStationFresh);
+    }
+
+    private boolean hasSlowerUplink(Member member) {
+        return membersByGateway.values().stream()
+                .anyMatch(other -> !other.equals(member)
+                        && (other.phase == Phase.STANDBY || socketEvictions.isConfirmed())
+                        && environment.isGatewayResponsive(other.gateway)
+                        && environment.hasSlowerUplink(member.gateway, other.gateway));
     }
 
     /** A flapping link cannot be told from another master, so the backoff ends by itself. */

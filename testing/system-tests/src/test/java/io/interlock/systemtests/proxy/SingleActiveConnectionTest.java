@@ -197,6 +197,18 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
     }
 
     @Test
+    void standbyConnectionReturnsAfterTheOutstationClosedEachNewOne() {
+        for (int restart = 0; restart < 5; restart++) {
+            outstation.closesNewConnections = true;
+            outstation.closeConnections();
+            runForMs(12_000);
+            outstation.closesNewConnections = false;
+            runForMs(3_000);
+            assertThat(getLink().gateways()).hasSize(2);
+        }
+    }
+
+    @Test
     void restartsOfTheOutstationRaiseNoAlarm() {
         for (int restart = 0; restart < 4; restart++) {
             outstation.closeConnections();

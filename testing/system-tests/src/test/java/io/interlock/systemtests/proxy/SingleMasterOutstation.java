@@ -44,6 +44,8 @@ final class SingleMasterOutstation {
     /** Whether each new TCP connection closes the earlier ones. */
     boolean keepsOnlyNewestSocket;
 
+    boolean closesNewConnections;
+
     int executeCount;
     boolean rejectsCommands;
     /** Returns true if it has handled a request instead of this class. */
@@ -102,6 +104,9 @@ final class SingleMasterOutstation {
                         .forEach(other -> other.connection.close("a newer connection replaces this one"));
             }
             super.onOpen(openedConnection);
+            if (closesNewConnections) {
+                openedConnection.close("the outstation is starting");
+            }
         }
 
         @Override

@@ -81,6 +81,34 @@ class SingleSocketOutstationTest extends AbstractProxyTest {
     }
 
     @Test
+    void suspendedGatewayTakesOverFromOneWithASlowUplink() {
+        for (int step = 1; step <= 21; step++) {
+            long delayNs = step * 100_000_000L;
+            world.setRouteDelay((from, to) -> from.equals(active) && to.matches("r[1-3]") ? delayNs : 0);
+            runForMs(200);
+        }
+        runForMs(10_000);
+        int startCount = outstation.starts.size();
+        runForMs(20_000);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getLink().activeGateway()).isEqualTo(standby);
+        assertThat(outstation.starts).hasSize(startCount);
+    }
+
+    @Test
+    void standbyThatRestartsWithoutTheReplicasStopsEvicting() {
+        group.getReplicas().forEach(replica -> world.partition(standby, replica.getId()));
+        gateways.get(standby).kill();
+        startGateway(standby);
+        runForMs(15_000);
+        scada = connectMaster(active);
+        runForMs(30_000);
+
+        closeBreaker();
+    }
+
+    @Test
     void foreignMasterStillRaisesTheAlarm() {
         for (int eviction = 0; eviction < 2; eviction++) {
             outstation.closeConnections();
