@@ -11,4 +11,4 @@
 **Not covered.** proxy-112 remains if the gateways cannot reach each other either. An ordinary RTU that ends three started connections, each just as the other
 gateway connects, can still leave its standby suspended until its next restart. That standby dials to take over.
 
-**Rerun.** The scripts of proxy-110 (0 of 6 stations without a standby) and proxy-112 (no new connection in 30 s) held.
+**Rerun.** The scripts of proxy-110 (0 of 6 stations without a standby), proxy-111 (fresh in 100 of 100 samples) and proxy-112 (no new connection in 30 s) held.
