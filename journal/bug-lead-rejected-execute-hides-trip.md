@@ -9,7 +9,7 @@
 **Fix.** The gateway withdraws the credit when a poll, sent over 2 s after the termination, still shows the breaker closed.
 
 **Cost.** At an RTU that operates on the select, a breaker that still reads closed then raises `TRIP` when it opens. A real trip before that poll cannot be told from the
-command. In shadow mode, a relayed command with these frames still counts for its window: the proxy does not evaluate polls.
+command. Shadow mode has [its own fix](bug-lead-shadow-rejected-execute-hides-trip.md).
 
 **Test.** `Iec104PendingCommandTest.explainsOnlyAPromptOpeningAfterARejectedExecuteWithAPositiveTermination`.
 

@@ -96,6 +96,26 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         assertThat(listReports().getLast().isPending()).isEqualTo(synchronize);
     }
 
+    /** The station operates on the select, rejects the execute, and terminates with the output pulse. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsAnAbortedSynchronizingCloseOnlyIfItsTerminationFollowedAMovement(boolean movesBeforeTermination) {
+        rejectExecutes();
+        deliverCommand("A.Q0", Action.CLOSE, true, 0);
+        if (movesBeforeTermination) {
+            sendCloseAndTrip();
+        }
+        sendTermination();
+        if (!movesBeforeTermination) {
+            sendCloseAndTrip();
+        }
+        runForMs(3_000);
+        moveBreaker(DOUBLE_ON);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
+        assertThat(listReports().getLast().isPending()).isEqualTo(!movesBeforeTermination);
+    }
+
     @Test
     void endsAPendingCommandThatMoreCommandsThanTheTableHoldsHaveFollowed() {
         deliverCommand("A.Q0", Action.CLOSE, true, 0);

@@ -213,6 +213,21 @@ class FieldTest {
                 .containsEntry("Q0", SWITCH_STATE_INTERMEDIATE_VALUE);
     }
 
+    /** NOT_EXECUTED for the first opening would state that something else started the travel. */
+    @Test
+    void finishesAnOpeningWhoseTravelASecondOpeningOverlaps() {
+        startField(false);
+        gateway.sendCommand(createCommand("Q0", SWITCH_STATE_OPEN));
+        runForMs(20);
+        assertThat(gateway.values).containsEntry("Q0", SWITCH_STATE_INTERMEDIATE_VALUE);
+        sendCommand(createCommand("Q0", SWITCH_STATE_OPEN).setPermitId("second"));
+
+        assertThat(gateway.commandStates)
+                .containsExactly(
+                        COMMAND_STATE_ACCEPTED, COMMAND_STATE_ACCEPTED, COMMAND_STATE_FINISHED, COMMAND_STATE_FINISHED);
+        assertThat(gateway.values).containsEntry("Q0", SWITCH_STATE_OPEN_VALUE);
+    }
+
     @Test
     void changesManualFieldOnlyOnRequest() {
         startField(true);

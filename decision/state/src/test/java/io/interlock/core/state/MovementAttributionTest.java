@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
@@ -53,6 +54,22 @@ class MovementAttributionTest {
         interlock.reportAcknowledgement(opening, true, null);
         interlock.changePoint(BREAKER, PointValue.OPEN);
         assertUncommanded(Action.OPEN);
+    }
+
+    /** If the station reports the first command as not executed, the travel that preceded the second one is a trip. */
+    @ParameterizedTest
+    @CsvSource({"ACKNOWLEDGED, PERMIT", "NOT_EXECUTED, UNCOMMANDED"})
+    void attributesAnOpeningWithTwoCommandsOnlyToTheOneThatPrecededTheTravel(
+            CommandStatus firstStatus, Movement.Cause expectedCause) {
+        interlock.reportAcknowledgement(opening, true, null);
+        interlock.changePoint(BREAKER, PointValue.INTERMEDIATE);
+        interlock.reportAcknowledgement(interlock.requestAndDispatch(BREAKER, Action.OPEN), true, null);
+        interlock.reportStatus(MovementTest.STATION, opening.permitId(), firstStatus);
+        interlock.changePoint(BREAKER, PointValue.OPEN);
+
+        assertThat(getLastMovement())
+                .extracting(Movement::cause, Movement::permitId)
+                .containsExactly(expectedCause, expectedCause == Movement.Cause.PERMIT ? opening.permitId() : null);
     }
 
     @Test

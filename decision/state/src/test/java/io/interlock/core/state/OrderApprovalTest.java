@@ -50,6 +50,22 @@ class OrderApprovalTest extends AbstractOrderTest {
     }
 
     @Test
+    void requiresApprovalOfAnOrderThatUndoesTwoApprovedOrders() {
+        var steps = Stream.of("Q2", "Q1")
+                .map(device -> new OrderStep(device, Action.OPEN, false, null))
+                .toList();
+        String storedReversal = createOrder("alice", steps, false, List.of()).id();
+        runStep("alice", createStep(startApprovedOrder("Q1"), "Q1", Action.CLOSE));
+        String secondId = startApprovedOrder("Q2");
+        runStep("alice", createStep(secondId, "Q2", Action.CLOSE));
+
+        assertThat(createOrder("alice", steps, false, List.of()))
+                .extracting(SwitchingOrder::state, SwitchingOrder::reverses)
+                .containsExactly(SwitchingOrder.State.AWAITING_APPROVAL, secondId);
+        assertRejected("alice", new OrderRequest.StartOrder(null, storedReversal, false), "undoes the approved order");
+    }
+
+    @Test
     void requiresApprovalToUndoAStepThatEndsAfterTheCancellation() {
         String id = startApprovedOrder("Q1", "Q2");
         Decision step = (Decision) interlock.submitRequest("alice", createStep(id, "Q1", Action.CLOSE));

@@ -198,7 +198,7 @@ final class SwitchOperation {
         boolean isSelect = !isTermination && response.objects().getFirst().isSelect();
         boolean provesOperation = isTermination && !response.isRejection() && !isAmbiguous;
         if (phase == Phase.ABORTED && provesOperation && getEvidence().maySelectOperate()) {
-            endDetector.recordTermination(nowMs);
+            recordTermination(nowMs);
             getEvidence().recordTermination(nowMs);
             getEvidence().evaluateAbortedHandshake();
             repeatStatus();
@@ -212,12 +212,7 @@ final class SwitchOperation {
             return false;
         }
         if (isTermination) {
-            endDetector.recordTermination(nowMs);
-            if (command.synchronize()) {
-                // The synchronizer may still be waiting, so a later movement can be an auto-reclose.
-                boolean hasMoved = hasReportedTargetSinceExecute.getAsBoolean();
-                hasReportedTargetSinceExecute = () -> hasMoved;
-            }
+            recordTermination(nowMs);
             if (provesOperation) {
                 getEvidence().recordTermination(nowMs);
             }
@@ -312,6 +307,15 @@ final class SwitchOperation {
             // Something else may have caused the arrival. The permit has ended, so only a snapshot protects the switch.
             acknowledgeCommand(true);
             station.getStream().requestSnapshot();
+        }
+    }
+
+    private void recordTermination(long nowMs) {
+        endDetector.recordTermination(nowMs);
+        if (command.synchronize()) {
+            // The synchronizer may still be waiting, so a later movement can be an auto-reclose.
+            boolean hasMoved = hasReportedTargetSinceExecute.getAsBoolean();
+            hasReportedTargetSinceExecute = () -> hasMoved;
         }
     }
 

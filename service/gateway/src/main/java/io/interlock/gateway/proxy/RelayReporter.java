@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports to the leader the switch commands that pass unchecked in shadow mode, and the station's responses to them. A station
- * that operates on the select rejects the execute, so its positive termination is reported as an unconfirmed execute.
+ * that operates on the select rejects the execute, so its positive termination is reported as an unconfirmed execute with
+ * {@link Response#SELECT_TERMINATED}.
  */
 final class RelayReporter {
     private final CommandAddresses addresses;
@@ -55,6 +56,7 @@ final class RelayReporter {
                 endSelect(command, Response.ABORTED);
             } else if (phasesByCommand.remove(command, SelectPhase.SELECTED)) {
                 client.reportRelayedCommand(command);
+                sendResponse(command, Response.SELECT_TERMINATED);
             } else {
                 phasesByCommand.replace(command, SelectPhase.TERMINATED);
             }
@@ -64,9 +66,10 @@ final class RelayReporter {
             }
         } else if (isConfirmation) {
             endSelect(command, Response.ACCEPTED);
-        } else if (response.isRejection() && !phasesByCommand.remove(command, SelectPhase.TERMINATED)) {
+        } else if (response.isRejection()) {
+            boolean isTerminated = phasesByCommand.remove(command, SelectPhase.TERMINATED);
             phasesByCommand.replace(command, SelectPhase.SELECTED);
-            sendResponse(command, Response.REJECTED);
+            sendResponse(command, isTerminated ? Response.SELECT_TERMINATED : Response.REJECTED);
         }
     }
 

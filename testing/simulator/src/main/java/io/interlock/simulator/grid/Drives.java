@@ -114,7 +114,10 @@ final class Drives {
                 && equipment.getPhysics().isOutOfPhase(device.index())) {
             scheduleStep(operation, MAX_SYNCHRONIZER_WAIT_MS, () -> startTravel(operation));
         } else {
-            earlierOperations.forEach(earlier -> endOperation(earlier, false, "an opening command took priority"));
+            // An earlier opening has started the travel, so it must not end as NOT_EXECUTED.
+            earlierOperations.stream()
+                    .filter(earlier -> earlier.command.close())
+                    .forEach(earlier -> endOperation(earlier, false, "an opening command took priority"));
             startTravel(operation);
         }
     }

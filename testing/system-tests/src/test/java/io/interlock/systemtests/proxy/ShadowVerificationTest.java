@@ -60,6 +60,11 @@ class ShadowVerificationTest extends AbstractProxyTest {
         "execute open 0a 47, RELAYED_COMMAND",
         "open 0a wait execute 47, RELAYED_COMMAND",
         "open 0a execute 47, RELAYED_COMMAND",
+        "execute 47 0a wait open, RELAYED_COMMAND",
+        "execute 47 0a wait wait wait wait open, UNCOMMANDED",
+        "execute 0a 47 wait wait wait wait open, UNCOMMANDED",
+        "0a execute 47 wait wait wait wait open, UNCOMMANDED",
+        "execute 0a wait wait wait wait open, RELAYED_COMMAND",
         "execute 47 open, UNCOMMANDED",
         "execute 47 open 4a, UNCOMMANDED",
         "open wait execute 47, UNCOMMANDED"

@@ -36,10 +36,14 @@ public record RelayedCommand(
      */
     public record Origin(long runId, long sequence, long delayMs) {}
 
-    /** A positive confirmation, a negative one, or a negative termination or confirmed deactivation. */
     public enum Response {
+        /** A positive confirmation. */
         ACCEPTED,
+        /** A negative confirmation. */
         REJECTED,
-        ABORTED
+        /** A negative termination or a confirmed deactivation. */
+        ABORTED,
+        /** A positive termination of a confirmed select whose execute was rejected or not sent. */
+        SELECT_TERMINATED
     }
 }

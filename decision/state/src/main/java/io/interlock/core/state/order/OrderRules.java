@@ -15,6 +15,7 @@ import io.interlock.core.state.supervision.OpenSwitches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -153,15 +154,18 @@ public final class OrderRules {
                         approver.disabled() ? "is disabled" : "no longer has authority for every step");
     }
 
-    /** Returns the id of the approved order whose movements are all that {@code steps} undo in the end, or null. */
+    /**
+     * Returns null unless {@code steps} in the end only undo movements of approved orders. Otherwise returns the id of the order
+     * that they undo first.
+     */
     public static @Nullable String findReversedOrder(OrderContext state, List<OrderStep> steps) {
-        Map<String, Action> firstActions = new HashMap<>();
+        Map<String, Action> firstActions = new LinkedHashMap<>();
         Map<String, Action> lastActions = new HashMap<>();
         for (OrderStep step : steps) {
             firstActions.putIfAbsent(step.device(), step.action());
             lastActions.put(step.device(), step.action());
         }
-        Set<String> orderIds = new HashSet<>();
+        List<String> orderIds = new ArrayList<>();
         for (Map.Entry<String, Action> first : firstActions.entrySet()) {
             if (first.getValue() == lastActions.get(first.getKey())
                     && !isDone(state, new OrderStep(first.getKey(), first.getValue(), false, null))) {
@@ -174,7 +178,7 @@ public final class OrderRules {
                 }
             }
         }
-        return orderIds.size() == 1 ? orderIds.iterator().next() : null;
+        return orderIds.isEmpty() ? null : orderIds.getFirst();
     }
 
     /** Returns false if {@code device} may be in the position of {@code action}, as after an order that ran only in part. */

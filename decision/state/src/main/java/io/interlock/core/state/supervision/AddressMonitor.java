@@ -78,6 +78,7 @@ final class AddressMonitor {
                             computeDeadlineMs(synchronize),
                             false,
                             computeExtensionMs(permit.device()),
+                            false,
                             false));
         } else if ((permit.state() == PermitState.FAILED && !mayHaveStartedAnotherDrive(permit))
                 || permit.state() == PermitState.COMPLETED) {
@@ -130,7 +131,8 @@ final class AddressMonitor {
                 computeDeadlineMs(relayed.synchronize()) - delayMs,
                 tracksResponses(),
                 computeExtensionMs(relayed.device()) + delayMs,
-                delayMs > 0);
+                delayMs > 0,
+                false);
         if (tracksResponses()) {
             storeCommands(station, RelayedExecutes.addExecute(getCommands(station), relayed, execute));
         } else {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitsConfirmation whether it was relayed, and the station has not accepted it yet
  * @param extensionMs how long after {@code deadlineMs} it is still awaited
  * @param isReportedLate whether its gateway had to repeat the report, so that earlier movements may follow it in the log
+ * @param isSelectTerminated whether only a positive termination, without an accepted execute, suggests that the station has operated
  */
 public record AwaitedCommand(
         String station,
@@ -23,9 +24,10 @@ public record AwaitedCommand(
         long deadlineMs,
         @SinceLevel(value = 4, omittable = true) boolean awaitsConfirmation,
         @SinceLevel(value = 4, omittable = true) long extensionMs,
-        @SinceLevel(value = 4, omittable = true) boolean isReportedLate) {
+        @SinceLevel(value = 4, omittable = true) boolean isReportedLate,
+        @SinceLevel(value = 4, omittable = true) boolean isSelectTerminated) {
     AwaitedCommand withoutVerification() {
-        return withState(relayed, false, awaitsConfirmation);
+        return withState(relayed, false, awaitsConfirmation, isSelectTerminated);
     }
 
     boolean hasSameRequest(RelayedCommand report) {
@@ -36,13 +38,15 @@ public record AwaitedCommand(
     @Nullable
     AwaitedCommand applyResponse(RelayedCommand.Response response) {
         return switch (response) {
-            case ACCEPTED -> withState(relayed, canVerify, false);
+            case ACCEPTED -> withState(relayed, canVerify, false, false);
             case REJECTED -> awaitsConfirmation ? null : withoutVerification();
-            case ABORTED -> withState(false, false, false);
+            case ABORTED -> withState(false, false, false, false);
+            case SELECT_TERMINATED -> withState(relayed, false, awaitsConfirmation, awaitsConfirmation);
         };
     }
 
-    private AwaitedCommand withState(boolean newRelayed, boolean newCanVerify, boolean newAwaitsConfirmation) {
+    private AwaitedCommand withState(
+            boolean newRelayed, boolean newCanVerify, boolean newAwaitsConfirmation, boolean newIsSelectTerminated) {
         return new AwaitedCommand(
                 station,
                 device,
@@ -53,6 +57,7 @@ public record AwaitedCommand(
                 deadlineMs,
                 newAwaitsConfirmation,
                 extensionMs,
-                isReportedLate);
+                isReportedLate,
+                newIsSelectTerminated);
     }
 }

@@ -20,6 +20,9 @@ final class CommandWindows {
     /** The age of a fresh reading plus the duration of a leader failover. */
     private static final long MAX_FAILOVER_GAP_MS = 2 * StationLink.MAX_AGE_MS;
 
+    /** How long after its termination a select that has operated a breaker can leave it reading closed. */
+    private static final long MAX_SELECT_OPERATION_DELAY_MS = 2_000;
+
     private final NetworkTables tables;
     private final GridModel model;
 
@@ -65,6 +68,7 @@ final class CommandWindows {
         // Any other opening may be a trip. A late report precedes the whole backlog of its gateway's telemetry.
         long startMs = getStartMs(command);
         return arrivalMs - startMs <= computeOperatingWindowMs(command.device(), command.synchronize())
+                && (!command.isSelectTerminated() || earliestDepartureMs - startMs <= MAX_SELECT_OPERATION_DELAY_MS)
                 && (!command.isReportedLate() || startMs - earliestDepartureMs <= MAX_FAILOVER_GAP_MS);
     }
 
