@@ -150,6 +150,20 @@ class BoundarySourceTest extends ImportTestBase {
                 .containsExactly("Q8", "Q52");
     }
 
+    @Test
+    void rejectsUnconfirmedSharedGroundWithClosedLoadBreakSwitches() {
+        document.addStation("C", "c1", "c2", "c3", "g")
+                .addEquipment("ExternalNetworkInjection", "infeed", "c1")
+                .addSwitch("Breaker", "Q1", true, "c1", "c2")
+                .addEquipment("BusbarSection", "B2", "c2")
+                .addEquipment("BusbarSection", "B3", "c3")
+                .addSwitch("LoadBreakSwitch", "Q8", false, "c2", "g")
+                .addSwitch("LoadBreakSwitch", "Q52", false, "c3", "g")
+                .addEquipment("Ground", "earth", "g");
+
+        assertXmlRefused(document.buildXml(), "'Q8'", "'Q52'", "kind");
+    }
+
     private String buildSharedGroundBehindBreaker(String sourceClass) {
         return document.addStation("C", "c1", "c2", "c3", "g")
                 .addEquipment(sourceClass, "infeed", "c1")

@@ -22,9 +22,11 @@ final class EarthDetector {
         NAME,
         /** It holds one switch and nothing else. */
         DEAD_END,
-        /** A {@link #JUNCTION} without an earth that is named like the earth, and was not live. */
+        /** It has an earth, and only switches other than breakers, which may all be earthing switches. */
+        EARTHED_JUNCTION,
+        /** A {@link #JUNCTION} that is named like the earth, and was not live. */
         NAMED_JUNCTION,
-        /** It holds only disconnectors, or an earth and no breaker, and may be either a conductor or the earth. */
+        /** It holds only disconnectors, and may be either a conductor or the earth. */
         JUNCTION,
         NONE
     }
@@ -71,7 +73,7 @@ final class EarthDetector {
         }
         // An earthing switch with a making capacity may be exported as a load-break switch.
         if (hasEarth && switches.stream().noneMatch(item -> item.role() == EquipmentRole.BREAKER)) {
-            return Evidence.JUNCTION;
+            return Evidence.EARTHED_JUNCTION;
         }
         // The earth cannot have been live when the export was made. Evidence to the contrary needs a confirmation.
         if (liveNodes.contains(node)) {

@@ -109,7 +109,7 @@ final class EarthResolver {
         if (evidence == Evidence.EARTH) {
             return earthingSwitch;
         }
-        if (item.role().isLoadBreaking() && !item.open()) {
+        if (item.role().isLoadBreaking() && !item.open() && evidence != Evidence.EARTHED_JUNCTION) {
             return item;
         }
         resolvedIds.add(item.id());
