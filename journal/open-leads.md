@@ -5,5 +5,12 @@ Each came from reading, or was seen once.
 - A retry whose token is revoked while it is in flight can still get its first reply. It has no second effect.
 - `plan clear` once interrupted a load without naming it. That was before the fix of orders-47, and was not reduced.
 - The 409 for too many models in validation binds no key. A delayed copy only creates a proposal.
-- A restore's withdrawal stays on a breaker that is found closed, so `trips release --all` skips its next trip.
-- The journal's filter for the user "the restore" gets status 404.
+- One recorded run had an unrecorded trip and an invented close just after a restart. Its record was not kept, and two further runs showed neither.
+- Two trips were lost once when an active gateway of 3.1.0 stopped during an upgrade.
+- An uplink reset shortly after a station's outage lost one buffered event, twice.
+- Gateways that restart in turn without a quorum never learn each other's address.
+- An event log that is sent in parts clears the peer's copy at its first part, and a repeated claim can replace a longer copy.
+- An RTU whose k exceeds the gateway's, or that answers a group interrogation with qualifier 20, may make an old reply count.
+- `LINK_DEGRADED` may always be active at an RTU that keeps only its newest connection.
+- A trip of a step's own breaker does not replace an unresolved upstream interruption, so one `resume` resolves both.
+- A reload at the console's sign-in form loses the kept notices. After a key rotation, a JWT without `kid` may get 401 for 5 minutes.
