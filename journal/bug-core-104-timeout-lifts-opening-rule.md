@@ -14,3 +14,6 @@ its last attempt has only 40,000 steps, and the prover reported their end as tha
 **Test.** `SilentAreaTest.refusesAnOpeningWhoseSearchATimeoutShortens` fails without the fix.
 
 **Rerun.** None of 123 openings was permitted, and 33 were refused as undecided. The control holds.
+
+**A similar lead was refuted.** `ProofSearch.selectUnknownValues` ignores whether a timeout ended `proveForClosedDevices`. But it then returns the witness that it already has, and the kernel lifts only a rule
+whose result is undecided. We checked an opening that violates `BYPASS_REMOVAL`, the only rule with such a selection, in last attempts of 0 to 1,000 steps. That search ended undecided in 449 of them, and none gave a permit.

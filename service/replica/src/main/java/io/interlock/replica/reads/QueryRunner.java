@@ -28,6 +28,7 @@ public final class QueryRunner {
     private final StatusTracker statusTracker;
     private final StateCopyPool copies;
     private final StateReplayer replayer;
+    private final ReplayThrottle replayThrottle = new ReplayThrottle();
     private final AdmissionLimiter stateQueryLimiter = new AdmissionLimiter(MAX_PENDING_STATE_QUERIES_PER_USER);
     private final AdmissionLimiter backupLimiter = new AdmissionLimiter(1);
     private final Map<QueryClass, WorkerGroup> workerGroups = new ConcurrentHashMap<>();
@@ -102,10 +103,22 @@ public final class QueryRunner {
                     .submitQuery(
                             user,
                             onFinish -> source.runTask(version, data -> {
+                                long startNs = context.getLoop().getMonotonicTimeNs();
                                 completeFuture(result, () -> timedQuery.apply(data));
-                                context.committed().execute(onFinish);
+                                releaseWorker(queryClass, startNs, onFinish);
                             }));
         });
+    }
+
+    private void releaseWorker(QueryClass queryClass, long startNs, Runnable onFinish) {
+        long delayNs = queryClass == QueryClass.REPLAY
+                ? replayThrottle.chargeReplay(startNs, context.getLoop().getMonotonicTimeNs())
+                : 0;
+        if (delayNs == 0) {
+            context.committed().execute(onFinish);
+        } else {
+            context.getLoop().schedule(delayNs, () -> context.committed().execute(onFinish));
+        }
     }
 
     /** Starts {@code read} on the thread of the committed state, once that state satisfies {@code consistency}. */
