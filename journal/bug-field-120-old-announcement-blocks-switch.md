@@ -8,3 +8,4 @@
   a cut-off one learns of their end. A started single active connection ignores announcements.
 - **Cost:** Each announcement carries the unconfirmed events.
 - **Test:** `EventSurvivalTest.announcementOfADeadGatewayDoesNotOutliveALaterMovement` failed without the fix.
+- **Rerun:** All three variants held on a real cluster. The controls were not run.

@@ -6,3 +6,4 @@
 - **Fix:** No buffered event is sent to the SCADA until the inherited ones are in the buffer.
 - **Cost:** None known.
 - **Test:** `EventSurvivalTest.queuedEventFollowsTheInheritedOnesWithoutALeader` failed without the fix.
+- **Rerun:** The case held on a real cluster, after a crash and after a reset. The control was not run.

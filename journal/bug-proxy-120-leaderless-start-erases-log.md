@@ -6,3 +6,4 @@
 - **Fix:** It sends them if either end has none.
 - **Cost:** That traffic, for as long as one gateway is cut off.
 - **Test:** `EventSurvivalTest.standbyWithoutALeaderGetsTheLogOfAGatewayThatHasOne` failed without the fix.
+- **Rerun:** The case and its control held on a real cluster.

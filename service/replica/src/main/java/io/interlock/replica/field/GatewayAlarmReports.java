@@ -2,6 +2,7 @@ package io.interlock.replica.field;
 
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
@@ -58,6 +59,28 @@ final class GatewayAlarmReports {
         }
         unreported.forEach(
                 alarm -> changes.add(AlarmChange.createWithdrawal(alarm.code(), alarm.station(), List.of(), elements)));
+        return changes;
+    }
+
+    /** Returns the withdrawals of the lost common addresses that a disconnected gateway reported, at stations that another one reads. */
+    static List<AlarmChange> computeOrphanWithdrawals(InterlockState state, Set<String> connectedGateways) {
+        List<AlarmChange> changes = new ArrayList<>();
+        for (Alarm alarm : state.getAlarms()) {
+            int station = alarm.code() == AlarmCode.COMMON_ADDRESS_LOST
+                    ? state.getModel().getStations().findIndex(alarm.station())
+                    : IdIndex.ABSENT;
+            if (station == IdIndex.ABSENT) {
+                continue;
+            }
+            StationLink link = state.getStationLink(station);
+            List<String> gateways = alarm.elements().stream()
+                    .filter(gateway -> !connectedGateways.contains(gateway)
+                            && !link.gateways().contains(gateway))
+                    .toList();
+            if (!gateways.isEmpty() && link.status() == StationLink.Status.FRESH) {
+                changes.add(AlarmChange.createWithdrawal(alarm.code(), alarm.station(), List.of(), gateways));
+            }
+        }
         return changes;
     }
 

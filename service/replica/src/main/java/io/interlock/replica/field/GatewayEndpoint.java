@@ -46,6 +46,7 @@ public final class GatewayEndpoint {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayEndpoint.class);
     private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long RESEND_INTERVAL_NS = SECONDS.toNanos(3);
+    private static final long ALARM_CHECK_INTERVAL_NS = SECONDS.toNanos(3);
     private static final long PROBLEM_LOG_INTERVAL_NS = SECONDS.toNanos(10);
 
     /** Silence is counted in heartbeats and not in time, so that a pause of this process disconnects nobody. */
@@ -108,6 +109,7 @@ public final class GatewayEndpoint {
                                 framing,
                                 () -> new GatewayConnection(this, gatewayLoop, loop)),
                 loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions),
+                loop.schedulePeriodically(ALARM_CHECK_INTERVAL_NS, this::withdrawOrphanAlarms),
                 loop.schedulePeriodically(RESEND_INTERVAL_NS, () -> resendCommands(sessionByGateway.values())));
     }
 
@@ -322,6 +324,16 @@ public final class GatewayEndpoint {
             session.setAlarmReportId(report.reportId());
             sendActiveAlarms(session);
         });
+    }
+
+    private void withdrawOrphanAlarms() {
+        if (leadership != null) {
+            List<AlarmChange> changes = GatewayAlarmReports.computeOrphanWithdrawals(
+                    leadership.sequencer().getSpeculativeState(), sessionByGateway.keySet());
+            if (!changes.isEmpty()) {
+                leadership.sequencer().submitReport(new EntryContent.AlarmChanges(changes));
+            }
+        }
     }
 
     private void sendActiveAlarms(GatewaySession session) {
