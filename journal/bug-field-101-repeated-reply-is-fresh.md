@@ -14,6 +14,7 @@ request still ends the connection. It now also makes the readings unknown, and t
 repeated frame, which can acknowledge the poll.
 
 **Not covered.** An RTU that is silent for over 50 ms, and confirms the TESTFR, before it starts to repeat. Its old reply counts until the real one arrives.
+`Iec104RepeatedReplyTest.replyThatIsRepeatedAfterTheStartBarrierCountsAsFresh` shows that at 100 ms, as an expected failure of field-110.
 
 **Cost.** The first poll of a connection is one round trip later, and at least 50 ms. With steady traffic it waits for 12 frames, and on a slow line for up to 2 s. An RTU must confirm TESTFR.
 

@@ -11,7 +11,11 @@ dispatched (field-110). With k = 200 and steady events, openings were `UNDELIVER
 for the first one, as for [proxy-100](bug-proxy-100-unlisted-interrogation.md).
 
 **Open.** An opening still waits for the barrier, because a stream carries no command before its first watermark. With steady events it is refused for a
-fraction of a second, and at 10 to 22 frames a second on a link with a delay for about 2 s (calculated). Two old replies behind a backlog are not covered.
+fraction of a second, and at 10 to 22 frames a second on a link with a delay for about 2 s (calculated). Two old replies behind a backlog are not covered, nor is a
+repetition that starts over 50 ms after STARTDT. Each case is an expected failure:
+
+- field-110: `replyThatIsRepeatedAfterTheStartBarrierCountsAsFresh` and `onlyTheSecondOldReplyBehindABacklogCountsAsFresh` in `Iec104RepeatedReplyTest`.
+- field-111: `StartBarrierOpeningTest`. At 15 events a second and a round trip of 200 ms, an opening is refused 0.5 s after STARTDT, and dispatched at 3 s.
 
 **Cost.** One more poll and a pause on such a connection. After a backlog of over 2 s, a slow station is stale for several seconds more (calculated).
 

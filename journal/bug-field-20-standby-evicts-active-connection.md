@@ -20,6 +20,7 @@ evictions, and a restart of the standby or the RTU one more. Two restarts of the
 During an upgrade from 3.1.0, the gateways still evict each other.
 
 **Tests.** `SingleSocketOutstationTest`, and `SingleActiveConnectionTest.standbyConnectionReturnsAfterAForeignMasterHasGone` against field-50.
+With `SocketEvictionDetector` changed to suspect and confirm nothing, all 13 cases of the former failed, at their shared assertion that the evictions stop.
 
 **Rerun.** No disconnection in 30 s, as in the control. The script of field-50 held at 0.2 s and 0.5 s (the alarm, after 4 evictions), and in that of field-51 all 20 openings ran.
 The set-up of field-52 fails, because it needs a suspension during the upgrade.

@@ -20,6 +20,8 @@ down, and in that case it must keep the SCADA.
 A removed gateway is dialed once a second until the replicas and gateways have restarted.
 
 **Tests.** `IsolatedGatewayTest`. It replaces an expected failure of `GatewayChangeTest` with the same fault.
+With both uses of the peer's status in `ActivationAgent` disabled, 3 of its 8 cases failed: both of `refusesTheScadaAfterARestartOfEitherGateway`, and
+`releasesTheScadaAndDoesNotTakeItBack` at an RTU that does not evict connections.
 
 **Rerun.** On a real cluster, the SCADA was disconnected 2.1 s after the partition and opened a breaker through the backup. Before the fix it was
 still connected after 15 s. With both gateways cut off, it stayed connected.

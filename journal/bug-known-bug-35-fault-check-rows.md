@@ -28,6 +28,10 @@ A first change accepted such a refusal within 5 s of any change of gateway. A mo
 - the last link sample found the station stale, or late with readings that had expired by then; or
 - the leader has changed since that sample.
 
+A model-run review noted that the first rule accepts less than 2 s without a poll, because it counts from the second-last one. That is right by the service's rule: a reading's age
+runs from the request of the last poll whose reply the gateway has read. Only a further poll proves that, and a gateway that stops before it reads the last reply is stale 2 s after the
+poll before. A count from the last poll would report that necessary handover. The rule can therefore excuse a needless one that is early by up to one poll interval.
+
 To test for false alarms, gateways and replicas of a run with 12 IEC 104 stations were stopped 12 times for 1.3 to 4 s, without a record of those faults. All 55 new
 connections had evidence. The two records that had failed were no longer available. Each report now counts the connections without evidence.
 

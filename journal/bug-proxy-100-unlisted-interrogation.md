@@ -12,7 +12,8 @@ reply arrives, which the SCADA gets. If neither happens, polls pause for twice t
 
 **Rejected.** Only a reconnection proves that a request was ignored. It would disconnect the SCADA at each interrogation of a dead address behind a concentrator.
 
-**Not covered.** Such an RTU whose delay more than doubles just during that pause.
+**Not covered.** Such an RTU whose delay more than doubles just during that pause. `UnlistedInterrogationTest.replyThatOutlastsThePauseCountsForALaterPoll`
+shows that as an expected failure, with a delay that grows from 0.7 s to 3 s.
 
 **Cost.** One more poll for each ignored interrogation. On a slow link the pause makes the station briefly stale; that was calculated, not measured.
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class Iec104RepeatedReplyTest extends AbstractIec104Test {
     private final Deque<Asdu> sendQueue = new ArrayDeque<>();
     private int backlogFrameCount;
+    private int oldReplyCount = 1;
 
     /** Test frames overtake the send queue. */
     @ParameterizedTest
@@ -69,6 +71,49 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
         assertStaysFresh("A", 2_000);
     }
 
+    @Test
+    void replyThatIsRepeatedAfterTheStartBarrierCountsAsFresh() {
+        startRepeatingStation(100, 40);
+
+        int freshOpenMs = measureFreshOpenDurationMs();
+
+        KnownBugs.expectFailure("field-110", () -> assertThat(freshOpenMs).isZero());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void onlyTheSecondOldReplyBehindABacklogCountsAsFresh(int replyCount) {
+        backlogFrameCount = 60;
+        oldReplyCount = replyCount;
+        startRepeatingStation(0, 20);
+
+        int freshOpenMs = measureFreshOpenDurationMs();
+
+        if (replyCount == 1) {
+            assertThat(freshOpenMs).isZero();
+        } else {
+            KnownBugs.expectFailure("field-110", () -> assertThat(freshOpenMs).isZero());
+        }
+    }
+
+    /** Runs for 8 s, and returns how long the leader had the old position of A.Q0 as a fresh reading. */
+    private int measureFreshOpenDurationMs() {
+        int durationMs = 0;
+        for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 5) {
+            runForMs(5);
+            var values = leader.getValues("A.Q0");
+            if (leader.isLinkUp("A")
+                    && !values.isEmpty()
+                    && values.getLast().equals(PointValue.OPEN)
+                    && !leader.getWatermarks("A").isEmpty()
+                    && leader.getAgeMs("A") < 2_000) {
+                durationMs += 5;
+            }
+        }
+        assertThat(station.connectionCount).isPositive();
+        return durationMs;
+    }
+
     private void startRepeatingStation(int startDelayMs, int frameIntervalMs) {
         var sender = world.startProcess("sender");
         int[] ticksUntilSend = {0};
@@ -78,7 +123,9 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
                 sendQueue.add(FakeOutstation.createReading(
                         AsduType.M_ME_NC_1, Cause.SPONTANEOUS, 3, Float.floatToIntBits(132), 0));
             }
-            queueReply(InformationObject.DOUBLE_OFF);
+            for (int index = 0; index < oldReplyCount; index++) {
+                queueReply(InformationObject.DOUBLE_OFF);
+            }
             ticksUntilSend[0] = startDelayMs;
         };
         station.interrogationHandler = request -> queueReply(InformationObject.DOUBLE_ON);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.testing.KnownBugs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,40 @@ class UnlistedInterrogationTest extends AbstractProxyTest {
             }
         }
         assertThat(scada.received).anyMatch(asdu -> asdu.startsWith("64010a"));
+    }
+
+    /** The delay is 700 ms up to the first poll after the SCADA's request, and 3 s from the second, which starts the pause. */
+    @Test
+    void replyThatOutlastsThePauseCountsForALaterPoll() {
+        List<String> requests = new ArrayList<>();
+        List<Long> answeredTimesNs = new ArrayList<>(List.of(world.getTimeNs()));
+        outstation.requestInterceptor = request -> {
+            long arrivalNs = world.getTimeNs();
+            if (!requests.isEmpty() || request.equals(UNLISTED_INTERROGATION)) {
+                requests.add(request);
+            }
+            rtuProcess.schedule(MILLISECONDS.toNanos(requests.size() <= 2 ? 700 : 3_000), () -> {
+                answeredTimesNs.add(arrivalNs);
+                sendReply();
+            });
+            return true;
+        };
+        // The next poll is sent before the reply to this request arrives.
+        runForMs(1_000);
+        scada.sendAsdu(UNLISTED_INTERROGATION);
+
+        List<Long> freshAgesMs = new ArrayList<>();
+        for (int step = 0; step < 300; step++) {
+            long logTimeMs = getState().getLogTimeMs();
+            runForMs(20);
+            if (getState().getLogTimeMs() != logTimeMs && getLink().status() == StationLink.Status.FRESH) {
+                freshAgesMs.add((world.getTimeNs() - answeredTimesNs.getLast()) / 1_000_000);
+            }
+        }
+
+        assertThat(requests).hasSizeGreaterThan(2);
+        assertThat(freshAgesMs).isNotEmpty();
+        KnownBugs.expectFailure("proxy-100", () -> assertThat(freshAgesMs).allMatch(ageMs -> ageMs < 2_050));
     }
 
     @Test
