@@ -24,8 +24,8 @@ A first version recognized the empty replica by an empty configuration, and stil
 **Cost.** A new host joins only after `cluster add` with an address that is its own or reaches it. An empty replica beside an old host
 can wait 20 timeouts longer. A replica that itself runs 3.1.0 has no guard.
 
-**Limit.** A leader whose own `peers` entry is not its registered address assumes that the cluster has moved, and also admits an empty disk
-at its `peers` entry for that id. An old host that names the registered address as its own cannot be told from the successor's new disk.
+**Limit.** The first version guessed that a cluster had moved; see [replication-111](bug-replication-111-moved-cluster-rejects-new-disk.md).
+An old host that names the registered address as its own cannot be told from the successor's new disk.
 
 **Test.** In `DegradedReplicaTest`, these failed without the fix: `ignoresAReplacedHostWithAnEmptyDisk`,
 `connectsTwoSuccessorsThatEachReachTheOldHostOfTheOther`, `connectsAnEmptyReplicaToTheSuccessorOfAReplacedHost`,

@@ -12,11 +12,10 @@ no successor, or if the cluster has moved as a whole. Otherwise a new host could
 
 **Cost.** Without a leader, the replacement of a later host must name the registered address at first (docs/recovery.md).
 
-**Limit.** If a replica moved to a new host with its initial disk, and the old host starts with an empty one, that still counts. So do the
-limits of [core-105](bug-core-105-replaced-hosts-keep-sessions.md). Closing the first needs former addresses in the replicated state.
+**Limit.** Both exceptions were unsafe, and [replication-110](bug-replication-110-restore-lets-old-host-lower-quorum.md) removed them.
+The limit of [core-105](bug-core-105-replaced-hosts-keep-sessions.md) remains.
 
 **Test.** `DegradedReplicaTest.formsNoRecoveryQuorumBecauseOfAReplacedHost` showed two histories in its four cases without the fix.
-`recoversWithANewHostThatIsNotRegisteredYet` and `recoversWithAThirdHostThatNamesTheRegisteredAddress` are the controls.
-`recoversWithoutAMovedDiskIfItsOldHostRunsWithAnEmptyOne` is the expected failure of the first limit.
+`recoversWithAThirdHostThatNamesTheRegisteredAddress` is the control.
 
 **Rerun.** There is no script; it was not run on a real cluster.

@@ -237,7 +237,7 @@ class DegradedReplicaTest {
     }
 
     @Test
-    void recoversWithoutAMovedDiskIfItsOldHostRunsWithAnEmptyOne() {
+    void waitsForAMovedInitialDiskIfItsOldHostRunsWithAnEmptyOne() {
         cluster.crashReplica("r3");
         cluster.startReplica("r3", "r3:7001");
         cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
@@ -246,7 +246,12 @@ class DegradedReplicaTest {
         startOldHost("r3", new SimulatedStorage(1));
         List.of("r1", "r2").forEach(cluster::startReplica);
 
-        KnownBugs.expectFailure("replaced-host", cluster::assertNoProgress);
+        cluster.assertNoProgress();
+        assertThat(cluster.replicas.get("r1").log.getStatus().detail())
+                .contains("[r3] connected from an unregistered address");
+
+        cluster.startReplica("r3", "r3:7001");
+        cluster.awaitConvergence();
     }
 
     @Test
@@ -255,12 +260,76 @@ class DegradedReplicaTest {
         cluster.getDisk("r3").replaceFiles(Map.of());
         List.of("r1", "r2").forEach(cluster::startReplica);
         cluster.startReplica("r3", "r3:7001");
-        cluster.waitUntil(() -> cluster.findLeader().isPresent());
-        cluster.runForMs(100);
+        cluster.runForMs(10_000);
 
-        cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", "r3:7001"));
+        KnownBugs.expectFailure(
+                "replication-113", () -> assertThat(cluster.findLeader()).isPresent());
+    }
 
+    @Test
+    void recoversWithASecondHostThatNamesTheRegisteredAddress() {
+        cluster.crashAll();
+        List.of("r1", "r2").forEach(cluster::startReplica);
+        var settings = ReplicationSettings.of("r3", "r3:7001", new TreeMap<>(cluster.seedAddresses));
+
+        cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+    }
+
+    @Test
+    void admitsANewDiskInAMovedClusterIfTheLeaderIsAtItsRegisteredAddress() {
+        moveAllHosts();
+        cluster.crashReplica("r1");
+        cluster.getDisk("r1").replaceFiles(Map.of());
+        cluster.startReplica("r1", "r1:7001");
+        cluster.runForMs(2_000);
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r1", "r1:7001"));
         cluster.awaitConvergence();
+        cluster.runForMs(500);
+        cluster.awaitSuccess(cluster.getLeader().log.transferLeadershipTo("r1"));
+        cluster.runForMs(500);
+        cluster.crashReplica("r3");
+        cluster.getDisk("r3").replaceFiles(Map.of());
+
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+    }
+
+    @Test
+    void requiresRegistrationOfANewDiskIfTheLeaderNeverSawTheMovedMember() {
+        cluster.crashReplica("r3");
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        SimulatedLogMember newDisk = cluster.startReplica("r3", "r3:7001");
+        cluster.runForMs(2_000);
+        assertThat(leader.log.getStatus().detail()).contains("[r3]", "interlock cluster add");
+
+        cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
+
+        cluster.waitUntil(newDisk::isClean);
+    }
+
+    @Test
+    void recoversWithANewDiskAtAnUnregisteredAddressOfAMovedCluster() {
+        moveAllHosts();
+        cluster.crashAll();
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        cluster.seedAddresses.forEach(cluster::startReplica);
+        cluster.runForMs(10_000);
+
+        KnownBugs.expectFailure(
+                "replication-111", () -> assertThat(cluster.findLeader()).isPresent());
+    }
+
+    @Test
+    void ignoresAnEmptyReplacedHostIfTheLeaderIsRegisteredByAnotherName() {
+        replaceHost("r3");
+        cluster.awaitSuccess(leader.log.addMember("r1", "alias:7000"));
+        SimulatedLogMember oldHost = startOldHost("r3", new SimulatedStorage(1));
+        cluster.runForMs(500);
+
+        cluster.crashReplica("r3");
+        cluster.runForMs(2_000);
+
+        assertThat(oldHost.log.getStatus().lastIndex()).isZero();
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
     }
 
     @Test
@@ -308,10 +377,7 @@ class DegradedReplicaTest {
 
     @Test
     void admitsANewDiskAfterTheWholeClusterHasChangedHosts() {
-        cluster.crashAll();
-        cluster.seedAddresses.replaceAll((id, address) -> id + ":7001");
-        cluster.seedAddresses.forEach(cluster::startReplica);
-        cluster.awaitConvergence();
+        moveAllHosts();
         cluster.crashReplica("r3");
         cluster.getDisk("r3").replaceFiles(Map.of());
 
@@ -324,6 +390,13 @@ class DegradedReplicaTest {
         var settings = ReplicationSettings.of("r3", "r3:7000", Map.of("r1", "r1:7000", "r3", "alias:7000"));
 
         cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+    }
+
+    private void moveAllHosts() {
+        cluster.crashAll();
+        cluster.seedAddresses.replaceAll((id, address) -> id + ":7001");
+        cluster.seedAddresses.forEach(cluster::startReplica);
+        cluster.awaitConvergence();
     }
 
     /** Moves r3 to the address r3:7001 with an empty disk, then starts and returns its old host. */

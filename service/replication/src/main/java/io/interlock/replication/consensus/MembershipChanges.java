@@ -138,11 +138,12 @@ final class MembershipChanges {
     }
 
     /**
-     * A disk at another address than the registered one may be that of a replaced host. The exception is a new disk in a
-     * cluster that has changed hosts as a whole, whose registered addresses identify nothing.
+     * A disk at another address than the registered one may be that of a replaced host. The exception is a new disk on the
+     * host of a member that has moved without registering its address.
      */
     private boolean isReplacedHost(Peer peer) {
-        return !network.isAtRegisteredAddress(peer) && (peer.getState().hasBeenVoter() || !network.hasMovedWith(peer));
+        return !network.isAtRegisteredAddress(peer)
+                && (peer.getState().hasBeenVoter() || !network.isAtLastMemberAddress(peer));
     }
 
     /** A disk can fail just before a removal is accepted. The removed replica then votes until the others can commit. */

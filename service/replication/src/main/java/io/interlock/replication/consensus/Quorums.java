@@ -173,13 +173,12 @@ final class Quorums {
             return false;
         }
         PeerState state = peer.getState();
-        // A replaced host proves nothing about the disk of its successor, but an initial disk is no successor.
-        boolean isRegistered = network.isAtRegisteredAddress(peer);
-        if (!state.hasBeenVoter()) {
-            return isRegistered || member.diskId() == MemberId.INITIAL_DISK_ID || network.hasMovedWith(peer);
-        }
-        if (!isRegistered) {
+        // A replaced host proves nothing about the disk of its successor.
+        if (!network.isAtRegisteredAddress(peer)) {
             return false;
+        }
+        if (!state.hasBeenVoter()) {
+            return true;
         }
         LogPosition lastPosition = raft.getLog().getLastPosition();
         if (state.log() != null) {

@@ -93,7 +93,23 @@ record StatusReporter(
             }
         }
         raft.getMembership().learners().forEach(learner -> changingIds.add(learner.replicaId()));
-        return changingIds.isEmpty() ? "" : "the membership change of " + changingIds + " is not complete";
+        return changingIds.isEmpty()
+                ? ""
+                : "the membership change of " + changingIds + " is not complete"
+                        + describeUnregisteredHosts("run `interlock cluster add`");
+    }
+
+    /** Returns a suffix with {@code remedy} if a registered id is connected from another host, or else an empty text. */
+    private String describeUnregisteredHosts(String remedy) {
+        List<String> replicaIds = network.listPeers().stream()
+                .filter(network::isUnregisteredHost)
+                .map(peer -> peer.getMemberId().replicaId())
+                .filter(raft.getLog().getCluster().addresses()::containsKey)
+                .toList();
+        return replicaIds.isEmpty()
+                ? ""
+                : "; " + replicaIds
+                        + " connected from an unregistered address: stop a replaced host, and for a new one " + remedy;
     }
 
     private String explainMissingLeader() {
@@ -105,7 +121,9 @@ record StatusReporter(
                 quorums.listWitnesses().stream().map(MemberId::replicaId).toList();
         return "no quorum: of " + voterCount + " voters, " + Quorums.computeMajoritySize(voterCount)
                 + " must be reachable and not suspect, or " + Quorums.computeRecoverySize(voterCount)
-                + " must be reachable" + (witnessIds.isEmpty() ? "" : " together with the learners " + witnessIds);
+                + " must be reachable" + (witnessIds.isEmpty() ? "" : " together with the learners " + witnessIds)
+                + describeUnregisteredHosts(
+                        "set its own `peers` entry to the registered address until `interlock cluster add` succeeds");
     }
 
     private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership) {

@@ -72,6 +72,10 @@ public final class Peer {
         return addresses.contains(address);
     }
 
+    List<String> listAddresses() {
+        return addresses.stream().filter(address -> !address.isEmpty()).toList();
+    }
+
     long getAgeTicks() {
         return ageTicks;
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerNetwork {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
     private static final Framing FRAMING = Framing.ofLengthPrefix(4 << 20);
+    private static final int UNREGISTERED_HOST_DIAL_COUNT = 5;
 
     private record DialTarget(String replicaId, String address, PeerFrame.Channel channel) {}
 
@@ -41,6 +43,9 @@ public final class PeerNetwork {
     private final List<PeerConnection> connections = new ArrayList<>();
     private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
     private final Map<String, String> loggedFailures = new HashMap<>();
+    /** By replica id, the addresses of members that have moved with their disks. A registration removes the entry. */
+    private final Map<String, List<String>> unregisteredMemberAddresses = new HashMap<>();
+
     private Map<String, String> addresses;
     private Membership membership = new Membership(List.of(), List.of());
     private Cancellable acceptor = () -> {};
@@ -76,7 +81,9 @@ public final class PeerNetwork {
 
     /** Sets the replicas to dial. Until some are registered, the seed addresses are used. */
     public void setAddresses(Map<String, String> registeredAddresses) {
+        Map<String, String> previous = addresses;
         addresses = registeredAddresses.isEmpty() ? settings.seedAddresses() : registeredAddresses;
+        unregisteredMemberAddresses.keySet().removeIf(id -> !Objects.equals(previous.get(id), addresses.get(id)));
     }
 
     /** Sets the latest configuration in this replica's log. */
@@ -100,13 +107,15 @@ public final class PeerNetwork {
         return peer.hasAddress(addresses.get(peer.getMemberId().replicaId()));
     }
 
-    /** Returns whether this replica and {@code peer} have both moved to the seed addresses without registering them. */
-    public boolean hasMovedWith(Peer peer) {
-        Map<String, String> seeds = settings.seedAddresses();
-        String ownAddress = seeds.get(settings.replicaId());
-        return ownAddress != null
-                && !ownAddress.equals(addresses.get(settings.replicaId()))
-                && peer.hasAddress(seeds.get(peer.getMemberId().replicaId()));
+    /** Returns whether {@code peer} is at the unregistered address from which the member with its id last connected. */
+    public boolean isAtLastMemberAddress(Peer peer) {
+        return unregisteredMemberAddresses.getOrDefault(peer.getMemberId().replicaId(), List.of()).stream()
+                .anyMatch(peer::hasAddress);
+    }
+
+    /** Returns whether {@code peer} is no member, and has not been reached at the registered address of its id. */
+    public boolean isUnregisteredHost(Peer peer) {
+        return !membership.contains(peer.getMemberId()) && !isAtRegisteredAddress(peer);
     }
 
     public List<Peer> listPeers() {
@@ -117,6 +126,7 @@ public final class PeerNetwork {
         connections.removeIf(PeerConnection::isClosed);
         connections.forEach(PeerConnection::onTick);
         peers.values().forEach(Peer::onTick);
+        peers.values().forEach(this::recordMemberAddresses);
         if (peers.values().stream().anyMatch(Peer::hasJustStalled)) {
             peers.values().forEach(Peer::startSendingCopies);
         }
@@ -178,6 +188,15 @@ public final class PeerNetwork {
             listener.onPeerOpen(peer);
         }
         return peer;
+    }
+
+    private void recordMemberAddresses(Peer peer) {
+        String replicaId = peer.getMemberId().replicaId();
+        if (isAtRegisteredAddress(peer)) {
+            unregisteredMemberAddresses.remove(replicaId);
+        } else if (membership.contains(peer.getMemberId())) {
+            unregisteredMemberAddresses.put(replicaId, peer.listAddresses());
+        }
     }
 
     /**
@@ -248,11 +267,26 @@ public final class PeerNetwork {
                             replicaId, settings.seedAddresses().getOrDefault(replicaId, address), channel));
                 }
             }
-            if (peer != null && !peer.hasAddress(address) && !membership.contains(peer.getMemberId())) {
+            if (peer != null && isUnregisteredHost(peer)) {
                 // This reaches either the same process, which confirms its address, or its successor.
                 dialTarget(new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
+                logUnregisteredHost(peer, address);
             }
         });
+    }
+
+    /** Logs once per session, after several dials of {@code registeredAddress}. An empty replica knows no members. */
+    private void logUnregisteredHost(Peer peer, String registeredAddress) {
+        if (lastPosition.get().index() > 0
+                && peer.getAgeTicks() / Ticks.RECONNECT_INTERVAL == UNREGISTERED_HOST_DIAL_COUNT) {
+            LOGGER.warn(
+                    "{} ignores {}, which is not at its registered address {}. If it is a replaced host, stop it."
+                            + " Otherwise run `interlock cluster add`; without a leader, first set its own `peers`"
+                            + " entry to the registered address and `peerListenAddress` to its real one",
+                    settings.replicaId(),
+                    peer.getMemberId(),
+                    registeredAddress);
+        }
     }
 
     private void logNewFailure(DialTarget target, PeerConnection connection) {
