@@ -11,3 +11,6 @@
 - **Rerun:** In a cold replay, the eight entries took 5 to 66 ms instead of 35 to 305. In the storm of trips, the search now about doubles the time to apply an entry.
   The fault check itself has no valid rerun: one run was stopped at our limit of 470 s. In a run of three `PAUSE_GATEWAYS` faults, the cores waited 885 s for the host, and it failed
   `ANSWER_TIME` with 186 late answers, and `RECOVERY` once.
+
+**Later rerun.** At `0561910`, with a load average of about 35 on 32 cores, seed 91210 still failed `ANSWER_TIME`: 15 of 17,447 answers took up to
+469 ms. The slowest was sent 0.3 s after both gateways resumed from the first fault. Every other row passed. The remaining cause was not traced.
