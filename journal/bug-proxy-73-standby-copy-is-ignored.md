@@ -9,5 +9,6 @@
 - **Failed attempt:** Sending the copies after 2 s saved traffic, but a restarted gateway that started within that time claimed an empty log.
 - **Cost:** A new leader gets each log twice. A SCADA can wait up to 1 s longer after a failover if a connected gateway hangs.
 - **What remains:** A standby that reaches the new leader only after the claim is too late.
+  `EventSurvivalTest.losesTheEventsIfTheWriterRestartsWithTheLeaderAndWithoutTheStandby` is the expected failure.
 - **Tests:** `EventSurvivalTest.standbyPassesItsCopyToANewLeaderIfTheWriterHasRestarted` and `writerThatRestartsWithTheLeaderGetsTheCopyOfTheStandby` failed without the fix.
 - **Rerun:** The case and its control held, on a real cluster.

@@ -393,6 +393,36 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(scada.received).isEqualTo(events);
     }
 
+    /** The standby is either down too, or too slow to deliver its copy before the claim. */
+    @ParameterizedTest
+    @CsvSource({"true, known bug 10", "false, proxy-73"})
+    void losesTheEventsIfTheWriterRestartsWithTheLeaderAndWithoutTheStandby(boolean isStandbyKilled, String bugId)
+            throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(10);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        if (isStandbyKilled) {
+            gateways.get(second).kill();
+        } else {
+            outstation.findSession(second).connection.close("test");
+            world.partition(second, "rtu");
+            world.setRouteDelay((from, to) -> from.equals(second) ? MILLISECONDS.toNanos(6_000) : 0);
+        }
+
+        group.getLeader().cutPower();
+        gateways.get(first).kill();
+        startGateway(first);
+        runForMs(10_000);
+        world.setRouteDelay((from, to) -> 0);
+        runForMs(15_000);
+        scada = connectMaster(first);
+        runForMs(2_000);
+
+        assertThat(scada.isStarted()).isTrue();
+        KnownBugs.expectFailure(bugId, () -> assertThat(scada.received).containsAll(events));
+    }
+
     /** The outstation answers polls from a cache that never catches up. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
