@@ -21,6 +21,7 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
     private final Deque<Asdu> sendQueue = new ArrayDeque<>();
     private int backlogFrameCount;
     private int oldReplyCount = 1;
+    private int windowStallMs;
 
     /** Test frames overtake the send queue. */
     @ParameterizedTest
@@ -96,6 +97,16 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
         }
     }
 
+    /** A station with k = 8 waits for the acknowledgement of its first frames, before its old reply. */
+    @Test
+    void oldReplyBehindAFullSmallWindowCountsForNoPoll() {
+        backlogFrameCount = 8;
+        windowStallMs = 400;
+        startRepeatingStation(0, 20);
+
+        assertThat(measureFreshOpenDurationMs()).isZero();
+    }
+
     /** Runs for 8 s, and returns how long the leader had the old position of A.Q0 as a fresh reading. */
     private int measureFreshOpenDurationMs() {
         int durationMs = 0;
@@ -117,6 +128,7 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
     private void startRepeatingStation(int startDelayMs, int frameIntervalMs) {
         var sender = world.startProcess("sender");
         int[] ticksUntilSend = {0};
+        int[] sentCount = {0};
         station.startHandler = () -> {
             sendQueue.clear();
             for (int index = 0; index < backlogFrameCount; index++) {
@@ -132,7 +144,8 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
         sender.schedulePeriodically(MILLISECONDS.toNanos(1), () -> {
             if (--ticksUntilSend[0] <= 0 && station.isStarted() && !sendQueue.isEmpty()) {
                 station.sendAsdu(sendQueue.remove());
-                ticksUntilSend[0] = frameIntervalMs;
+                ticksUntilSend[0] =
+                        windowStallMs > 0 && ++sentCount[0] == backlogFrameCount ? windowStallMs : frameIntervalMs;
             }
         });
         dialStation(Map.of());

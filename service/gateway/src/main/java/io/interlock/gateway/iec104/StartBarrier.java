@@ -75,6 +75,8 @@ final class StartBarrier {
             isPassed = true;
         } else if (!link.isTestOutstanding() && nowNs - earliestEndNs >= 0) {
             isPassed = link.getReceivedCount() == receivedCountAtTest || nowNs - lastAsduNs >= MIN_IDLE_NS;
+            // A station whose window is full is silent too.
+            wasLineBusy = isPassed && link.hasReceivedWindow();
             if (!isPassed) {
                 sendTestFrame(nowNs);
             }

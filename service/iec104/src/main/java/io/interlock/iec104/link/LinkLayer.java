@@ -121,6 +121,11 @@ public final class LinkLayer {
         return acknowledgedCount;
     }
 
+    /** Returns whether this connection has received w I-frames, which may fill the window of the other side. */
+    public boolean hasReceivedWindow() {
+        return receivedCount >= parameters.w();
+    }
+
     /** Returns the number of I-frames that were received on this connection. */
     public long getReceivedCount() {
         return receivedCount;
