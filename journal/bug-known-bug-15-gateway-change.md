@@ -1,4 +1,4 @@
-# Known bug 15: A change of gateway left commands IN_DOUBT, and voided issued permits
+# Known bug 15: A change of gateway left commands IN_DOUBT, and voids issued permits (partly open)
 
 **Found by** the project's own fault simulation.
 
@@ -9,16 +9,9 @@
 **Fix.** The leader logs the first acknowledgement, or `NOT_EXECUTED`, from the connection that the command names. That report has no order
 relative to the followed readings, so the command explains no movement, and stays pending for its operating window.
 
-If the leader has read the standby's stream without a gap since the last logged watermark, a takeover changes only the sections of the points
-that differ, or for which the standby reported a change from 2 s before that watermark.
+**Cost.** `Telemetry.standbyCommands` at format level 4.
 
-**Cost.** `Telemetry.standbyCommands` and `changedPointsByStation` at format level 4.
+**Open.** A takeover voids the station's permits. An attempt kept those whose points a standby had not seen change. It was undone, because an RTU may send
+an event to one connection only ([field-131](bug-field-131-takeover-keeps-permit.md)), and the standby cannot tell that from no event. A result that dies with its gateway stays unknown.
 
-**No fix is possible** where no gateway observed the gap: with a single active connection, or a standby that connected later. A change and a change back
-in it would go unnoticed, so permits are still voided. So they are if the leader changed at the same time, because the new one has not read the standby's
-earlier reports. A result that dies with its gateway stays unknown.
-
-**Tests.** `GatewayChangeTest.logsTheResultThatAStandbyReports`, and `StandbyTakeoverTest.issuedPermitSurvivesIfTheStandbyMissedNothing`, which was an expected failure.
-Two tests beside it check that a change and a change back, and a late standby, still void the permit.
-
-**Rerun.** It has no script of its own; see [delivery-1](bug-delivery-1-opening-lost-in-takeover.md).
+**Tests.** `GatewayChangeTest.logsTheResultThatAStandbyReports`. `StandbyTakeoverTest.takeoverVoidsAPermitAlthoughNothingHasChanged` is the expected failure.

@@ -3,7 +3,6 @@ package io.interlock.core.state;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Reading;
-import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.PointReading;
@@ -20,15 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the leader of one term has read from each gateway of one IEC 104 station, as far as a takeover can use it.
  *
- * <p>A standby that has reported without a gap since the last logged watermark shows which points may have changed. Until it
+ * <p>Until a standby
  * answers a poll that is later than the logged data, its values could revert a reading. They can still confirm the logged ones, in an
  * <em>interim report</em>. That has an epoch of its own, which no gateway continues and no command is bound to.
  */
 final class TakeoverEvidence {
     static final int FORMAT_LEVEL = 4;
-
-    /** Replies overtake events, so the logged stream can lack a change that the standby reported this long before its watermark. */
-    private static final long MAX_EVENT_LAG_MS = StationLink.MAX_AGE_MS;
 
     private final InterlockState state;
     private final AppliedStation station;
@@ -41,7 +37,7 @@ final class TakeoverEvidence {
     private static final class ContiguousStream {
         final long epoch;
         final long startMs;
-        final Map<String, Long> changeTimesMsByPoint = new HashMap<>();
+
         long sequence = Long.MIN_VALUE;
 
         ContiguousStream(long epoch, long startMs) {
@@ -63,32 +59,18 @@ final class TakeoverEvidence {
             streamsByGateway.put(gateway, stream);
         }
         stream.sequence = Math.max(stream.sequence, report.toSequence());
-        for (StationReport.PointChange change : report.changes()) {
-            if (station.findPoint(change.point()) != IdIndex.ABSENT) {
-                stream.changeTimesMsByPoint.put(change.point(), logTimeMs);
-            }
-        }
     }
 
-    /** Returns the points whose changes the logged stream may lack if {@code gateway} takes over, or null if that is any point. */
-    @Nullable
-    List<String> findChangedPoints(String gateway) {
+    /** Returns whether {@code gateway} is a standby that has reported without a gap since the last logged watermark. */
+    boolean hasReportedSinceWatermark(String gateway) {
         StationStream applied = station.getAppliedStream();
         StationReport.Watermark watermark = applied.watermark();
         ContiguousStream stream = requireNonNull(streamsByGateway.get(gateway));
-        if (state.getFormatLevel() < FORMAT_LEVEL
-                || applied.coverage() != StationStream.Coverage.COMPLETE
-                || applied.hasEpoch(stream.epoch)
-                || watermark == null
-                || stream.startMs > watermark.logTimeMs()) {
-            return null;
-        }
-        return stream.changeTimesMsByPoint.entrySet().stream()
-                .filter(entry -> entry.getValue() >= watermark.logTimeMs() - MAX_EVENT_LAG_MS
-                        && station.findPoint(entry.getKey()) != IdIndex.ABSENT)
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
+        return state.getFormatLevel() >= FORMAT_LEVEL
+                && applied.coverage() == StationStream.Coverage.COMPLETE
+                && !applied.hasEpoch(stream.epoch)
+                && watermark != null
+                && stream.startMs <= watermark.logTimeMs();
     }
 
     /** Returns the log time after which a poll of {@code epoch} must have been sent, so that its values revert no reading. */
@@ -101,7 +83,7 @@ final class TakeoverEvidence {
 
     /**
      * Returns the interim report for the snapshot of {@code report}, or null if it would change nothing or must not be logged. The
-     * caller must log it. {@link #findChangedPoints} must have a result for the report's gateway.
+     * caller must log it. {@link #hasReportedSinceWatermark} must hold for the report's gateway.
      *
      * @param watermark that of {@code report}, if it is newer than the logged one
      */

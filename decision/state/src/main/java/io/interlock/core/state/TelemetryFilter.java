@@ -20,12 +20,10 @@ import io.interlock.core.state.table.TrackedPermit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,7 +54,7 @@ final class TelemetryFilter {
     private final List<CommandReport> standbyCommands = new ArrayList<>();
     private final List<MovementCursor> movementCursors = new ArrayList<>();
     private final List<SkippedRange> skippedRanges = new ArrayList<>();
-    private final Map<String, List<String>> changedPointsByStation = new LinkedHashMap<>();
+
     private final BitSet interimStations = new BitSet();
     private Set<String> followedStations = Set.of();
 
@@ -168,7 +166,7 @@ final class TelemetryFilter {
         StreamMerger merger = progress.getMerger(report.station());
         TakeoverEvidence evidence = progress.getTakeoverEvidence(report.station());
         evidence.addReport(gateway, report, logTimeMs);
-        List<String> changedPoints = hasGap ? evidence.findChangedPoints(gateway) : null;
+        boolean mayConfirm = hasGap && evidence.hasReportedSinceWatermark(gateway);
         StationReport accepted = acceptReport(station, stream, merger.addReport(gateway, report, logTimeMs));
         if (accepted != null) {
             if (merger.takeDiscardedClose(gateway) || (hasGap && !merger.coversGap(gateway))) {
@@ -178,15 +176,11 @@ final class TelemetryFilter {
             updatedMergers.add(merger);
         } else {
             progress.addUnloggedReport(gateway, report);
-            if (changedPoints != null
-                    && addInterimReport(station, stream, report)
-                    && merger.takeDiscardedClose(gateway)) {
+            if (mayConfirm && addInterimReport(station, stream, report) && merger.takeDiscardedClose(gateway)) {
                 stationsWithGap.add(report.station());
             }
         }
-        if (changedPoints != null && acceptedStations.get(station)) {
-            changedPointsByStation.put(report.station(), changedPoints);
-        }
+
         merger.drainCursors(movementCursors);
     }
 
@@ -389,9 +383,7 @@ final class TelemetryFilter {
                     List.copyOf(stationsWithGap),
                     List.copyOf(standbyCommands),
                     List.copyOf(movementCursors),
-                    List.copyOf(skippedRanges),
-                    new TreeMap<>(changedPointsByStation)));
-            changedPointsByStation.clear();
+                    List.copyOf(skippedRanges)));
             interimStations.clear();
             movementCursors.clear();
             skippedRanges.clear();

@@ -110,8 +110,19 @@ class StandbyTakeoverTest extends AbstractOutstationTest {
     }
 
     @Test
-    void issuedPermitSurvivesIfTheStandbyMissedNothing() {
-        assertThat(dispatchAfterTakeover(() -> {})).isEmpty();
+    void takeoverVoidsAPermitAlthoughNothingHasChanged() {
+        List<ReasonCode> codes = dispatchAfterTakeover(() -> {});
+
+        KnownBugs.expectFailure("known bug 15", () -> assertThat(codes).isEmpty());
+    }
+
+    @Test
+    void changeAndChangeBackThatDiedWithTheFollowedGatewayVoidsThePermit() {
+        assertThat(dispatchAfterTakeover(() -> {
+                    outstation.findSession(followed).sendAsdu("0301 0300 0500 030000 00");
+                    outstation.findSession(followed).sendAsdu("0301 0300 0500 030000 01");
+                }))
+                .containsExactly(ReasonCode.SECTION_CHANGED);
     }
 
     @Test

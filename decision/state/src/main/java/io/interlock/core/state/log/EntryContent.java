@@ -94,7 +94,6 @@ public sealed interface EntryContent {
      * @param standbyCommands the results of commands whose IEC 104 connection the leader no longer follows
      * @param movementCursors each replaces the one of the same device and gateway
      * @param skippedRanges each replaces that of its station
-     * @param changedPointsByStation for the snapshot of a standby that has missed nothing, the only points that can have changed
      */
     record Telemetry(
             String gateway,
@@ -105,8 +104,7 @@ public sealed interface EntryContent {
             @SinceLevel(value = 4, omittable = true) List<String> stationsWithGap,
             @SinceLevel(value = 4, omittable = true) List<StationReport.CommandReport> standbyCommands,
             @SinceLevel(value = 4, omittable = true) List<MovementCursor> movementCursors,
-            @SinceLevel(value = 4, omittable = true) List<SkippedRange> skippedRanges,
-            @SinceLevel(value = 4, omittable = true) Map<String, List<String>> changedPointsByStation)
+            @SinceLevel(value = 4, omittable = true) List<SkippedRange> skippedRanges)
             implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */

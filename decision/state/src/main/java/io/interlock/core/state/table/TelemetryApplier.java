@@ -44,10 +44,7 @@ final class TelemetryApplier {
                     station, stations.getStream(station).withActiveGateway(telemetry.gateway()), transaction);
         }
         telemetry.standbyCommands().forEach(this::applyStandbyCommand);
-        telemetry
-                .reports()
-                .forEach(report ->
-                        applyReport(report, telemetry.changedPointsByStation().get(report.station())));
+        telemetry.reports().forEach(this::applyReport);
         telemetry.linksDown().forEach(station -> applyLink(station, telemetry.gateway(), false));
     }
 
@@ -63,20 +60,14 @@ final class TelemetryApplier {
         stations.setStream(station, stations.getStream(station).withLink(gateway, isUp), transaction);
     }
 
-    /** {@code changedPoints} is null unless only these points can have changed in a gap before {@code report}. */
-    private void applyReport(StationReport report, @Nullable List<String> changedPoints) {
+    private void applyReport(StationReport report) {
         int station = model.getStations().requireIndex(report.station());
         StationStream previous = stations.getStream(station);
         Snapshot snapshot = report.snapshot();
         boolean isSameEpoch = previous.hasEpoch(report.epoch());
         if (snapshot != null) {
             int changeCount = transaction.getReportedChanges().size();
-            boolean bridgesGap = !isSameEpoch || report.fromSequence() > previous.sequence();
-            applySnapshot(station, snapshot, bridgesGap && changedPoints == null);
-            if (changedPoints != null) {
-                changedPoints.forEach(
-                        point -> grid.markPointChanged(model.getPoints().requireIndex(point), transaction));
-            }
+            applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
             if (previous.coverage() == StationStream.Coverage.NONE) {
                 transaction.markFirstSnapshot(changeCount);
             }
