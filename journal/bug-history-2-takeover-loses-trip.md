@@ -70,3 +70,12 @@ an entry of its own. Its effect on speed was not measured.
 
 **Limits.** A gateway has no cursor before its first report of a connection, and a cursor does not say which movements an RTU will repeat in a backlog. A leader change
 in those cases still prefers a duplicate to a loss.
+
+## Open
+
+Both cases are expected failures, each with a control that passes.
+
+- `StreamMergerTest.recordsATripOnceIfTheBacklogOfANewConnectionRepeatsIt`: the leader changes between the snapshot of a new connection and the events that the RTU repeats on it.
+  The new leader cannot date the start of that backlog, and records the trip again.
+- `MovementSimulationTest.recordsATripThatOnlyAnIsolatedGatewayHasReceived`: the only gateway that reaches a station reaches no replica, receives a trip and reclose, and is killed.
+  The events were only in its memory, and neither a station link nor an RTU with a queue for each connection repeats them.

@@ -369,6 +369,29 @@ class StreamMergerTest {
         KnownBugs.expectFailure("core-42", () -> assertThat(movements).hasSize(3));
     }
 
+    /** The new leader has not read the snapshot of the new connection, so it cannot date the start of the backlog. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsATripOnceIfTheBacklogOfANewConnectionRepeatsIt(boolean hasNewLeader) {
+        first.addReclosedTrip(false).sendChanges();
+        second.restartStream();
+        second.takeOver();
+        assertThat(listMovements()).containsExactly(Action.OPEN, Action.CLOSE);
+        if (hasNewLeader) {
+            interlock.startTerm(0);
+        }
+        second.addReclosedTrip(true).sendChanges();
+        pollStation(5_000, second);
+
+        List<Action> movements = listMovements();
+        assertThat(movements).startsWith(Action.OPEN, Action.CLOSE);
+        if (hasNewLeader) {
+            KnownBugs.expectFailure("history-2", () -> assertThat(movements).hasSize(2));
+        } else {
+            assertThat(movements).hasSize(2);
+        }
+    }
+
     private void releaseBreaker() {
         interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("B1"), false, null, "patrolled"));
         assertThat(hasUnreleasedTrip()).isFalse();

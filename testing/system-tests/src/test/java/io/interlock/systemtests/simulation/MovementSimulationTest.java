@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.simulator.iec104.OutstationBehavior;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -80,6 +82,36 @@ class MovementSimulationTest {
         cluster.runForMs(10_000);
 
         assertThat(listActions(cluster, "B")).containsExactly(Action.OPEN, Action.CLOSE);
+    }
+
+    /** Only one gateway reaches the station, and it reaches no replica. Neither station repeats the events. */
+    @ParameterizedTest
+    @CsvSource({"A, false", "A, true", "C, false", "C, true"})
+    void recordsATripThatOnlyAnIsolatedGatewayHasReceived(String station, boolean isGatewayKilled) {
+        SimulatedCluster cluster = createCluster(1);
+        cluster.runForMs(3_000);
+        cluster.world.partition("g2", station);
+        cluster.runForMs(30_000);
+        cluster.group.getReplicas().forEach(replica -> cluster.world.partition("g1", replica.getId()));
+        cluster.moveDevice(station + ".FEEDER", ControlMessages.Indication.OPEN);
+        cluster.runForMs(500);
+        cluster.moveDevice(station + ".FEEDER", ControlMessages.Indication.CLOSED);
+        cluster.runForMs(1_000);
+        assertThat(listActions(cluster, station)).isEmpty();
+        if (isGatewayKilled) {
+            cluster.getGatewayProcess("g1").kill();
+            cluster.startGateway("g1");
+        }
+        cluster.world.healWithBackoff();
+        cluster.runForMs(20_000);
+        assertThat(cluster.hasFreshLeader()).isTrue();
+
+        List<Action> actions = listActions(cluster, station);
+        if (isGatewayKilled) {
+            KnownBugs.expectFailure("history-2", () -> assertThat(actions).containsExactly(Action.OPEN, Action.CLOSE));
+        } else {
+            assertThat(actions).containsExactly(Action.OPEN, Action.CLOSE);
+        }
     }
 
     private static List<Action> listActions(SimulatedCluster cluster, String station) {
