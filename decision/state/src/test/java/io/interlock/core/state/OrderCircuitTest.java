@@ -11,6 +11,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
@@ -145,6 +146,40 @@ class OrderCircuitTest extends AbstractOrderTest {
         interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
 
         assertThat(getOrder(id).stopReason()).contains("A0 at A tripped");
+    }
+
+    @Test
+    void stopsAtAnUpstreamTripInTheEntryThatReportsItsFirstClose() {
+        String id = startClosing("F0", "X0");
+        StationReport close = interlock.createChangeReport("F0", PointValue.CLOSED);
+        long tripSequence = close.toSequence() + 1;
+        List<StationReport.PointChange> changes =
+                List.of(close.changes().getFirst(), new StationReport.PointChange(tripSequence, "T0", PointValue.OPEN));
+        interlock.sendReports(
+                "g1",
+                new StationReport(
+                        close.station(),
+                        close.epoch(),
+                        close.fromSequence(),
+                        tripSequence,
+                        null,
+                        changes,
+                        List.of(),
+                        close.watermark()));
+
+        assertThat(getOrder(id).stopReason()).contains("T0 at A tripped");
+    }
+
+    @Test
+    void stopsAtAnUpstreamTripOnAFollowerThatWasRestoredAfterTheClose() {
+        String id = startClosing("F0", "X0");
+        runStep("alice", createStep(id, "F0", Action.CLOSE));
+        interlock.reloadFollower();
+        InterlockState copy = interlock.getState().copy();
+        interlock.changePoint("T0", PointValue.OPEN);
+        copy.applyEntry(interlock.getLastEntry(), copy.getTerm());
+
+        assertThat(copy.getOrders().findOrder(id).stopReason()).contains("T0 at A tripped");
     }
 
     @Test

@@ -71,6 +71,18 @@ final class OrderProgress {
         }
     }
 
+    /** Returns whether {@code step} is a close that was dispatched or has moved. An upstream trip interrupts no other step. */
+    static boolean isAttemptedClose(OrderStep step) {
+        return step.action() == Action.CLOSE
+                && (step.permitId() != null
+                        || (step.completion() != null && step.completion().moved()));
+    }
+
+    /** Returns whether this entry has changed the steps, and one of them {@link #isAttemptedClose}. */
+    boolean hasUnstoredAttemptedClose() {
+        return isChanged && steps.stream().anyMatch(OrderProgress::isAttemptedClose);
+    }
+
     /** Interrupts the close of a device that {@code trip} has disconnected. The report of that close may still be due. */
     void applyUpstreamTrip(Movement trip, IntList indices) {
         int pendingIndex = findFirstPending(indices);

@@ -40,6 +40,9 @@ public final class OrderTable {
     private OrderedPMap<String, SwitchingOrder> endedOrders = OrderedPMap.empty();
     private PSortedSet<String> startedIds = TreePSet.empty();
 
+    /** The started orders with a step for which {@link OrderProgress#isAttemptedClose} holds. */
+    private PSortedSet<String> idsWithAttemptedClose = TreePSet.empty();
+
     /** By device and order id, the step indices of the started orders. */
     private PMap<String, PSortedMap<String, IntList>> stepIndices = HashTreePMap.empty();
 
@@ -67,6 +70,7 @@ public final class OrderTable {
         activeOrders = other.activeOrders;
         endedOrders = other.endedOrders;
         startedIds = other.startedIds;
+        idsWithAttemptedClose = other.idsWithAttemptedClose;
         stepIndices = other.stepIndices;
         dependentIds = other.dependentIds;
         usageByAuthor = other.usageByAuthor;
@@ -125,6 +129,10 @@ public final class OrderTable {
         return startedIds;
     }
 
+    boolean hasAttemptedClose() {
+        return !idsWithAttemptedClose.isEmpty();
+    }
+
     boolean isAtEventLevel() {
         return dependentIds != null;
     }
@@ -150,6 +158,10 @@ public final class OrderTable {
     /** An active order's texts and devices never change, and its prerequisites only shrink. */
     void storeOrder(SwitchingOrder order) {
         SwitchingOrder previous = activeOrders.get(order.id());
+        idsWithAttemptedClose =
+                order.state() == State.IN_PROGRESS && order.steps().stream().anyMatch(OrderProgress::isAttemptedClose)
+                        ? idsWithAttemptedClose.plus(order.id())
+                        : idsWithAttemptedClose.minus(order.id());
         if (!order.state().isActive()) {
             if (previous != null) {
                 removeActiveOrder(previous);

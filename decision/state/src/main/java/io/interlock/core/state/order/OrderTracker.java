@@ -155,7 +155,10 @@ public final class OrderTracker {
         List<Movement> trips = transaction.getMovements().stream()
                 .filter(movement -> OrderRules.isTrip(state, movement))
                 .toList();
-        if (trips.isEmpty()) {
+        // The search spans all stale stations, so it runs only if its result can interrupt a step.
+        if (trips.isEmpty()
+                || (!table.hasAttemptedClose()
+                        && progressById.values().stream().noneMatch(OrderProgress::hasUnstoredAttemptedClose))) {
             return;
         }
         IntList breakers =
