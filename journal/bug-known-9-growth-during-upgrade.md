@@ -9,9 +9,10 @@
 **Fix.** The voter checks for such a candidate (`Quorums.isVoteAllowed`). If either is suspect, it grants its vote only if each
 witness is connected, and its heartbeat proves that it is not ahead of the candidate.
 
-**Still open.** If both voters run 2.0.0, no code of this release takes part in their election. That case has no expected-to-fail
-test. The simulation runs only this release's consensus code: `LegacyNetwork` removes fields, and `LegacyCandidate` scripts one candidate.
-Two scripted voters would test only their script, and no change to this release could make that test pass.
+**Still open.** If both voters run 2.0.0, no code of this release takes part in their election. The joining replica could only
+refuse its promotion. Voters of 3.1.0 look the same to it, so that would also stall every disk replacement during an upgrade.
+`RollbackTest.keepsTheCommitsOfAThirdVoterThatJoinedTwoOfAnOlderRelease` is the expected failure. It runs no code of 2.0.0: a witness that
+refuses no vote stands for one that is not asked. With the actual witness, the same run keeps all commits.
 
 **Cost.** Heartbeats do not distinguish 2.0.0 from 3.1.0. An older witness is [asked instead](bug-lead-mixed-releases-elect-nobody.md).
 

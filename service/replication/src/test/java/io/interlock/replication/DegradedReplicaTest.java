@@ -266,13 +266,75 @@ class DegradedReplicaTest {
                 "replication-113", () -> assertThat(cluster.findLeader()).isPresent());
     }
 
-    @Test
-    void recoversWithASecondHostThatNamesTheRegisteredAddress() {
+    /** The corrected {@code peers} entry of the successor takes effect only at its next start. */
+    @ParameterizedTest
+    @CsvSource({"'', 0", "'', 1000", "r1 r2, 1000", "r3, 1000"})
+    void recoversWithASecondHostThatNamesTheRegisteredAddress(String reconnectedIds, int successorUptimeMs) {
         cluster.crashAll();
         List.of("r1", "r2").forEach(cluster::startReplica);
-        var settings = ReplicationSettings.of("r3", "r3:7001", new TreeMap<>(cluster.seedAddresses));
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        SimulatedLogMember successor = startHost("r3:7001", "r3:7000", cluster.getDisk("r3"));
+        cluster.waitUntil(successor::isClean);
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", "r3:7001"));
+        if (reconnectedIds.equals("r3")) {
+            successor.process.kill();
+            successor = startHost("r3:7001", "r3:7000", cluster.getDisk("r3"));
+        } else if (!reconnectedIds.isEmpty()) {
+            for (String id : reconnectedIds.split(" ", -1)) {
+                cluster.crashReplica(id);
+                cluster.waitUntil(cluster.startReplica(id)::isClean);
+            }
+        }
+        cluster.runForMs(20 + successorUptimeMs);
+        SimulatedLogMember oldHost = startOldHost("r3", new SimulatedStorage(1));
 
-        cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+        successor.process.kill();
+        cluster.runForMs(2_000);
+
+        assertThat(oldHost.log.getStatus().lastIndex()).isZero();
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+    }
+
+    @Test
+    void admitsANewDiskOnAMovedHostWhoseAddressOnlyItsOwnConfigurationNames() {
+        cluster.crashReplica("r3");
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+        cluster.runForMs(500);
+        cluster.crashReplica("r3");
+        cluster.getDisk("r3").replaceFiles(Map.of());
+
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+    }
+
+    @Test
+    void ignoresAnEmptyReplacedHostThatNamesTheAddressOfItsSuccessor() {
+        replaceHost("r3");
+        SimulatedLogMember oldHost = startHost("r3:7000", "r3:7001", new SimulatedStorage(1));
+
+        cluster.crashReplica("r3");
+        cluster.runForMs(2_000);
+
+        KnownBugs.expectFailure(
+                "replication-141",
+                () -> assertThat(oldHost.log.getStatus().lastIndex()).isZero());
+    }
+
+    /** Only r3 has the last commits, so r1 and r2 must wait for it. */
+    @Test
+    void formsNoRecoveryQuorumBecauseOfAReplacedHostThatNamesTheAddressOfItsSuccessor() {
+        replaceHost("r3");
+        cluster.runForMs(500);
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        cluster.crashReplica("r2");
+        cluster.runForMs(500);
+        cluster.crashAll();
+        cluster.loadBatchSize = 0;
+        cluster.getDisk("r1").replaceFiles(oldImage);
+        startHost("r3:7000", "r3:7001", new SimulatedStorage(1));
+        List.of("r1", "r2").forEach(cluster::startReplica);
+        cluster.runForMs(5_000);
+
+        KnownBugs.expectFailure("replication-141", cluster::assertNoLeaderLacksCommits);
     }
 
     @Test
@@ -337,10 +399,8 @@ class DegradedReplicaTest {
         replaceHost("r3");
         cluster.crashAll();
         List.of("r1", "r2").forEach(cluster::startReplica);
-        var settings = ReplicationSettings.of(
-                "r3", "r3:7002", new TreeMap<>(Map.of("r1", "r1:7000", "r2", "r2:7000", "r3", "r3:7001")));
 
-        cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+        cluster.waitUntil(startHost("r3:7002", "r3:7001", new SimulatedStorage(1))::isClean);
     }
 
     @Test
@@ -414,6 +474,13 @@ class DegradedReplicaTest {
         cluster.awaitSuccess(leader.log.addMember(id, id + ":7001"));
         cluster.awaitConvergence();
         return oldDisk;
+    }
+
+    /** Starts a process of r3 whose own {@code peers} entry is {@code configuredAddress}. */
+    private SimulatedLogMember startHost(String listenAddress, String configuredAddress, SimulatedStorage disk) {
+        Map<String, String> seeds = new TreeMap<>(cluster.seedAddresses);
+        seeds.put("r3", configuredAddress);
+        return new SimulatedLogMember(cluster, ReplicationSettings.of("r3", listenAddress, seeds), disk);
     }
 
     private SimulatedLogMember startOldHost(String id, SimulatedStorage disk) {

@@ -117,6 +117,42 @@ class RollbackTest {
                 .isTrue();
     }
 
+    /**
+     * Voters of 2.0.0 ask no witness. The model for them is a stand-in with the log that r3 had as a learner: it refuses no
+     * vote, so r1 and r2 decide alone. Only r3, which they promoted, runs this release.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheCommitsOfAThirdVoterThatJoinedTwoOfAnOlderRelease(boolean isWitnessAsked) {
+        cluster = new SimulatedLogCluster(1, 2);
+        cluster.legacyAddresses = List.of("r1:7000", "r2:7000");
+        cluster.startAll().runForMs(2_000);
+        assertThat(cluster.getLeader().id).isEqualTo("r1");
+        SimulatedLogMember joiner = cluster.startReplica("r3");
+        cluster.installDurationNs = 500 * SimulatedLogCluster.MILLISECOND_NS;
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", SimulatedLogCluster.formatAddress("r3")));
+        cluster.waitUntil(() -> joiner.installCount > 0);
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        Map<String, byte[]> learnerImage = cluster.getDisk("r3").copyFiles();
+        cluster.crashReplica("r2");
+        cluster.runForMs(1_000);
+        cluster.crashAll();
+        cluster.loadBatchSize = 0;
+        if (!isWitnessAsked) {
+            cluster.getDisk("r3").replaceFiles(learnerImage);
+        }
+
+        rollBackDisk(oldImage);
+        List.of("r2", "r3").forEach(cluster::startReplica);
+        cluster.waitUntil(() -> cluster.findLeader().isPresent());
+
+        if (isWitnessAsked) {
+            cluster.assertNoLeaderLacksCommits();
+        } else {
+            KnownBugs.expectFailure("known bug 9", cluster::assertNoLeaderLacksCommits);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"r2:7000", "r2:7000 r3:7000"})
     void electsACandidateOfAnOlderReleaseThatHasTheLongestLog(String legacyAddresses) {

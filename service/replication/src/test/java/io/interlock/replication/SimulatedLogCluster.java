@@ -150,6 +150,11 @@ final class SimulatedLogCluster {
         return (ReplicationException) request.exceptionNow();
     }
 
+    /** Requires an idle cluster. Passes if there is no leader. */
+    void assertNoLeaderLacksCommits() {
+        findLeader().ifPresent(leader -> assertThat(leader.entryCount).isEqualTo(history.getEntryCount()));
+    }
+
     void assertNoProgress() {
         runForMs(50);
         int entryCount = history.getEntryCount();

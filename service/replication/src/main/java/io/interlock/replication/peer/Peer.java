@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ public final class Peer {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final int MAX_ADDRESS_PROBES = 5;
 
     private record Payload(PayloadKind kind, byte[] bytes) {}
 
@@ -40,9 +42,12 @@ public final class Peer {
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
-    /** The address in the peer's own configuration, which 3.1.0 does not send, and those at which it was dialed. */
-    private final Set<String> addresses = new HashSet<>();
+    /** The peer's own {@code peers} entry, which may name another host. Empty for 3.1.0, which does not send it. */
+    private final String configuredAddress;
 
+    private final Set<String> dialedAddresses = new HashSet<>();
+
+    private int remainingAddressProbes = MAX_ADDRESS_PROBES;
     private long ageTicks;
     private long bulkQueueBytes;
     private int bulkOffset;
@@ -58,7 +63,7 @@ public final class Peer {
 
     Peer(String replicaId, PeerFrame.Hello hello, EventLoop loop) {
         this.memberId = new MemberId(replicaId, hello.diskId());
-        this.addresses.add(hello.address());
+        this.configuredAddress = hello.address();
         this.bootNonce = hello.bootNonce();
         this.acceptsCopies = hello.acceptsCopies();
         this.loop = loop;
@@ -69,11 +74,20 @@ public final class Peer {
     }
 
     boolean hasAddress(@Nullable String address) {
-        return addresses.contains(address);
+        return configuredAddress.equals(address) || dialedAddresses.contains(address);
     }
 
-    List<String> listAddresses() {
-        return addresses.stream().filter(address -> !address.isEmpty()).toList();
+    List<String> listDialedAddresses() {
+        return List.copyOf(dialedAddresses);
+    }
+
+    /** Returns the configured address until a dial has confirmed it, at most {@link #MAX_ADDRESS_PROBES} times. */
+    Optional<String> takeAddressToProbe() {
+        if (configuredAddress.isEmpty() || dialedAddresses.contains(configuredAddress) || remainingAddressProbes == 0) {
+            return Optional.empty();
+        }
+        remainingAddressProbes--;
+        return Optional.of(configuredAddress);
     }
 
     long getAgeTicks() {
@@ -149,7 +163,7 @@ public final class Peer {
 
     /** Records that dialing {@code dialedAddress} has reached this process. */
     void confirmAddress(String dialedAddress) {
-        addresses.add(dialedAddress);
+        dialedAddresses.add(dialedAddress);
     }
 
     boolean hasChannel(PeerFrame.Channel channel) {

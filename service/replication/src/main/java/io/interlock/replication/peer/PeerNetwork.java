@@ -107,7 +107,7 @@ public final class PeerNetwork {
         return peer.hasAddress(addresses.get(peer.getMemberId().replicaId()));
     }
 
-    /** Returns whether {@code peer} is at the unregistered address from which the member with its id last connected. */
+    /** Returns whether {@code peer} is at the unregistered address at which a dial last reached the member with its id. */
     public boolean isAtLastMemberAddress(Peer peer) {
         return unregisteredMemberAddresses.getOrDefault(peer.getMemberId().replicaId(), List.of()).stream()
                 .anyMatch(peer::hasAddress);
@@ -190,12 +190,13 @@ public final class PeerNetwork {
         return peer;
     }
 
+    /** A member's configured address counts only after a dial, because a new host may name that of its predecessor. */
     private void recordMemberAddresses(Peer peer) {
         String replicaId = peer.getMemberId().replicaId();
         if (isAtRegisteredAddress(peer)) {
             unregisteredMemberAddresses.remove(replicaId);
         } else if (membership.contains(peer.getMemberId())) {
-            unregisteredMemberAddresses.put(replicaId, peer.listAddresses());
+            unregisteredMemberAddresses.put(replicaId, peer.listDialedAddresses());
         }
     }
 
@@ -271,6 +272,9 @@ public final class PeerNetwork {
                 // This reaches either the same process, which confirms its address, or its successor.
                 dialTarget(new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
                 logUnregisteredHost(peer, address);
+            } else if (peer != null && !isAtRegisteredAddress(peer)) {
+                peer.takeAddressToProbe()
+                        .ifPresent(target -> dialTarget(new DialTarget(replicaId, target, PeerFrame.Channel.CONTROL)));
             }
         });
     }
