@@ -196,7 +196,10 @@ final class ActiveGatewaySelector {
         }
         Member active = findActiveMember();
         if (active != null && !hasFailed(active)) {
-            deactivateOthers(active, nowNs);
+            // A replaced connection is no successor, and a deactivated gateway discards its buffered events.
+            if (!active.isClosing) {
+                deactivateOthers(active, nowNs);
+            }
             backoffEndNs = null;
             isAcceptedByStation = true;
             if (nowNs - active.startNs > EVICTION_WINDOW_NS && hasForeignMaster()) {

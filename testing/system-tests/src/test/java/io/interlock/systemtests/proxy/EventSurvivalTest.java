@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,26 @@ class EventSurvivalTest extends AbstractProxyTest {
             startGateway(successor);
             waitForBothLinks();
         }
+    }
+
+    /** The leader has deactivated the isolated gateway, whose last report still shows a started connection. */
+    @Test
+    void successorKeepsTheEventsIfItsConnectionResetsBeforeTheReplacedGatewayReports() throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(10);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        group.getReplicas().forEach(replica -> world.partition(first, replica.getId()));
+        group.waitUntil("a takeover", () -> second.equals(getLink().activeGateway()));
+        runForMs(100);
+
+        outstation.closeConnections();
+        runForMs(10_000);
+        scada = connectMaster(second);
+        runForMs(1_000);
+
+        assertThat(scada.isStarted()).isTrue();
+        assertThat(scada.received).isEqualTo(events);
     }
 
     @Test
@@ -307,14 +328,7 @@ class EventSurvivalTest extends AbstractProxyTest {
         startGateways(PROXY);
         String first = getLink().activeGateway();
         String second = getStandbyGateway();
-        List<String> events = new ArrayList<>();
-        for (int part = 0; part < 5; part++) {
-            for (int index = 0; index < 1_000; index++) {
-                events.add("c801" + createEvent().substring(4) + "00".repeat(235));
-                outstation.active.sendAsdu(events.getLast());
-            }
-            runForMs(2_000);
-        }
+        List<String> events = sendLargeEvents();
         group.getReplicas().forEach(SimulatedReplica::cutPower);
         gateways.get(second).kill();
         startGateway(second);
@@ -324,6 +338,38 @@ class EventSurvivalTest extends AbstractProxyTest {
         runForMs(5_000);
 
         assertThat(scada.received).isEqualTo(events);
+    }
+
+    /** The writer sends its new generation in three parts, one in each round trip of 200 ms. The first replaces the standby's copy. */
+    @ParameterizedTest
+    @CsvSource({"100, true", "2000, false"})
+    void largeLogSurvivesItsWriterOnlyAfterItsLastPart(int killDelayMs, boolean isTransferIncomplete)
+            throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        List<String> events = sendLargeEvents();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        world.setRouteDelay(
+                (from, to) -> Set.of(first, second).containsAll(List.of(from, to)) ? MILLISECONDS.toNanos(100) : 0);
+        runForMs(5_000);
+        resetActiveConnection();
+        runForMs(3_000);
+        connectMaster(first).connection.close("test");
+        runForMs(killDelayMs);
+
+        gateways.get(first).kill();
+        runForMs(2_000);
+        scada = connectMaster(second);
+        runForMs(5_000);
+
+        assertThat(scada.received).isNotEmpty();
+        if (isTransferIncomplete) {
+            KnownBugs.expectFailure(
+                    "partial-log", () -> assertThat(scada.received).endsWith(events.getLast()));
+        } else {
+            assertThat(scada.received).endsWith(events.getLast());
+        }
     }
 
     @Test
@@ -652,6 +698,18 @@ class EventSurvivalTest extends AbstractProxyTest {
     /** Returns a counter reading, which the gateway neither lists nor decodes. */
     private String createEvent() {
         return "0f0103000500640000%08x00".formatted(eventCount++);
+    }
+
+    private List<String> sendLargeEvents() {
+        List<String> events = new ArrayList<>();
+        for (int part = 0; part < 5; part++) {
+            for (int index = 0; index < 1_000; index++) {
+                events.add("c801" + createEvent().substring(4) + "00".repeat(235));
+                outstation.active.sendAsdu(events.getLast());
+            }
+            runForMs(2_000);
+        }
+        return events;
     }
 
     private List<String> sendEvents(int count) {
