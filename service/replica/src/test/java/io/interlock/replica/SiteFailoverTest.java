@@ -9,6 +9,7 @@ import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.transport.simulation.SimulatedWorld;
@@ -21,6 +22,7 @@ import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,7 +30,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SiteFailoverTest {
     private static final ModelDefinition MODEL =
             new TestNetworkBuilder().addSource("G", "bus").buildDefinition();
-    private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 20);
+    private static final int DEFAULT_SEED_COUNT = 20;
+    private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", DEFAULT_SEED_COUNT);
+    private static final long SITE_DELAY_MS = 10;
     private static final int REQUEST_COUNT = 200;
     private static final int REQUESTS_BEFORE_FAULT = 60;
 
@@ -65,6 +69,20 @@ class SiteFailoverTest {
         // 190 ms are the leader timeout and seven round trips. A client at another site adds one more.
         assertThat(slowestAnswersMs[SEED_COUNT - 1]).isLessThanOrEqualTo(limitMs);
         assertThat(trials).extracting(Trial::electionCount).containsOnly(1L);
+    }
+
+    /** The leader's links fail one by one and lose segments. No task takes any time, so the protocol alone needs this long. */
+    @Test
+    void answersAClientAtAnotherSiteLateAfterAGradualCutOff() {
+        long slowestAnswerMs = LongStream.rangeClosed(1, DEFAULT_SEED_COUNT)
+                .map(seed -> runTrial(seed, Fault.LEADER_CUT_OFF, 40, 0.02).slowestAnswerMs())
+                .max()
+                .orElseThrow();
+
+        assertThat(slowestAnswerMs).isLessThanOrEqualTo(250);
+        KnownBugs.expectFailure(
+                "known bug 19",
+                () -> assertThat(slowestAnswerMs + 2 * SITE_DELAY_MS).isLessThanOrEqualTo(250));
     }
 
     private static Trial runTrial(long seed, Fault fault, int maxLinkDelayMs, double lossRate) {
@@ -110,7 +128,7 @@ class SiteFailoverTest {
 
     /** TCP repeats a lost segment once the next heartbeat is acknowledged and a quarter of a round trip has passed (RFC 8985). */
     private static long drawDelayNs(RandomGenerator random, double lossRate) {
-        long delayMs = 10;
+        long delayMs = SITE_DELAY_MS;
         while (lossRate > 0 && random.nextDouble() < lossRate) {
             delayMs += 25 + random.nextInt(11);
         }

@@ -28,6 +28,7 @@ import io.interlock.oracle.OracleCode;
 import io.interlock.oracle.OracleColor;
 import io.interlock.oracle.OracleColoring;
 import io.interlock.oracle.TestCommand;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the evaluator with the exhaustive oracle. {@code -Drules.seeds=N} scales the number of networks, and {@code -Drules.firstSeed=N} selects others. */
 class EvaluatorPropertyTest {
@@ -54,7 +57,7 @@ class EvaluatorPropertyTest {
     private static final Pattern HOLD_ID = Pattern.compile("\\bT-(n\\d+)");
 
     /** The ways in which the specification lets a verdict differ from the oracle's. */
-    private enum Latitude {
+    enum Latitude {
         UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON,
         CONFLICT_OMITTED_BESIDE_LOCKED_REASON,
         EXTRA_PREEMPTION,
@@ -92,6 +95,18 @@ class EvaluatorPropertyTest {
                 .containsAll(ReasonCode.RULES)
                 .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.TAGGED);
         assertThat(codeCounts.values()).allMatch(count -> count >= 100);
+    }
+
+    /** {@link #refusesWithTheCodesOfTheOracle} tolerates these in 0.2% of its cases. Each seed has one for an opening. */
+    @ParameterizedTest
+    @CsvSource({"132, NEEDLESS_REFUSAL", "253, EXTRA_PREEMPTION"})
+    void findsAConflictThatTheOracleLacks(long seed, Latitude latitude) {
+        List<Latitude> latitudes = new ArrayList<>();
+
+        assertThat(runSeed(seed, 1, testCase -> latitudes.addAll(assertCodesOfOracle(testCase))))
+                .isEmpty();
+
+        KnownBugs.expectFailure("known bug 37", () -> assertThat(latitudes).doesNotContain(latitude));
     }
 
     /** Cached proofs and step limits rarely matter in networks of a few nodes. */

@@ -11,7 +11,9 @@ import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.protocol.codec.FileAccess;
+import io.interlock.protocol.http.JournalRecord;
 import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.RawHttp;
@@ -20,8 +22,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -81,6 +85,10 @@ class DurabilityPromisesTest {
             issued = cluster.openSession("operator1")
                     .requestPermit("T.tie1", CLOSE)
                     .join();
+            cluster.openSession("operator1")
+                    .getOrders()
+                    .createOrder("pending", List.of(new ScheduleStep("F.spare2", CLOSE, false, null)), false, List.of())
+                    .join();
             cluster.openSession("admin1")
                     .getAdministration()
                     .downloadBackup(output)
@@ -116,6 +124,11 @@ class DurabilityPromisesTest {
                     .isEqualTo(Outcome.REFUSED);
             assertRefused(operator.requestPermit("T.tie2", CLOSE).join(), ReasonCode.UNSYNCHRONIZED_PARALLEL);
             obtainPermit(operator, "F.spare1", CLOSE);
+            assertThat(operator.getRecords().searchJournal(Map.of("user", "The Restore")))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .satisfies(page -> assertThat(page.records())
+                            .map(JournalRecord::devices)
+                            .containsExactly(List.of("F.spare2")));
         }
         assertThat(Cli.runSuccessfully("audit", "verify", "--data", directory.resolve("r1/data")))
                 .contains("Restore at network version", "Mismatches: 0");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A station stays fresh while it sends events at a steady rate to a gateway that is far from the leader. */
 class EventThroughputTest extends AbstractProxyTest {
@@ -62,6 +64,32 @@ class EventThroughputTest extends AbstractProxyTest {
         scada = isMasterConnected ? master : connectMaster(getLink().activeGateway());
         runForMs(3_000);
         assertThat(scada.received).isEqualTo(events.subList(Math.max(0, events.size() - 10_000), events.size()));
+    }
+
+    /** The firewall of 3.1.0 blocks the port between the gateways. Only the distant leader can then confirm an event. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void busyStationWithoutAMasterIsFreshOnlyIfTheGatewaysReachEachOther(boolean isStandbyReachable)
+            throws IOException {
+        if (!isStandbyReachable) {
+            world.partition("g1", "g2");
+        }
+        startGateways(PROXY);
+        delayUplinks(40);
+        int staleCount = 0;
+        for (int index = 0; index < 15 * 400; index++) {
+            outstation.active.sendAsdu(COUNTER.formatted(index));
+            world.runFor(SECONDS.toNanos(1) / 400);
+            staleCount += getLink().status() == StationLink.Status.FRESH ? 0 : 1;
+        }
+
+        int staleSampleCount = staleCount;
+        Runnable assertion = () -> assertThat(staleSampleCount).isZero();
+        if (isStandbyReachable) {
+            assertion.run();
+        } else {
+            KnownBugs.expectFailure("proxy-121", assertion);
+        }
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SingleSocketOutstationTest extends AbstractProxyTest {
     private String active;
     private String standby;
+    private int startCountAfterDetection;
 
     @BeforeEach
     void restartOutstationWithOneSocket() throws IOException {
@@ -22,12 +23,17 @@ class SingleSocketOutstationTest extends AbstractProxyTest {
         outstation.keepsOnlyNewestSocket = true;
         outstation.closeConnections();
         runForMs(8_000);
-        int startCount = outstation.starts.size();
+        startCountAfterDetection = outstation.starts.size();
         runForMs(10_000);
-        assertThat(outstation.starts).hasSize(startCount);
+        group.waitUntil("an active gateway", () -> getLink().activeGateway() != null);
         active = getLink().activeGateway();
         standby = getStandbyGateway();
         scada = connectMaster(active);
+    }
+
+    @Test
+    void gatewaysStopEvictingEachOther() {
+        assertThat(outstation.starts).hasSize(startCountAfterDetection);
     }
 
     @Test
