@@ -254,6 +254,48 @@ class DegradedReplicaTest {
         cluster.awaitConvergence();
     }
 
+    /** Only r3 has the last commits, and no snapshot has its address. */
+    @Test
+    void formsNoRecoveryQuorumBecauseOfAHostThatWasRegisteredAtTheLastSnapshot() {
+        moveHostWithoutSnapshot();
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        cluster.crashReplica("r2");
+        cluster.runForMs(100);
+
+        recoverWithEmptyOldHost(oldImage);
+
+        cluster.assertNoLeaderLacksCommits();
+    }
+
+    @Test
+    void formsNoRecoveryQuorumBecauseOfAnOldHostIfOnlyItsSuccessorStoresTheRegistration() {
+        cluster.crashReplica("r3");
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        cluster.crashReplica("r2");
+        cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
+        cluster.runForMs(100);
+
+        recoverWithEmptyOldHost(oldImage);
+
+        KnownBugs.expectFailure("replication-143", cluster::assertNoLeaderLacksCommits);
+    }
+
+    @Test
+    void recoversWithANewDiskAtAnAddressThatWasRegisteredAfterTheLastSnapshot() {
+        moveHostWithoutSnapshot();
+        cluster.crashAll();
+        cluster.getDisk("r3").replaceFiles(Map.of());
+        List.of("r1", "r2").forEach(cluster::startReplica);
+        cluster.runForMs(500);
+        List<ReplicationStatus.Member> members =
+                cluster.replicas.get("r1").log.getStatus().members();
+
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+
+        assertThat(members).extracting(ReplicationStatus.Member::address).contains("r3:7001");
+    }
+
     @Test
     void recoversWithANewHostThatIsNotRegisteredYet() {
         cluster.crashAll();
@@ -450,6 +492,28 @@ class DegradedReplicaTest {
         var settings = ReplicationSettings.of("r3", "r3:7000", Map.of("r1", "r1:7000", "r3", "alias:7000"));
 
         cluster.waitUntil(new SimulatedLogMember(cluster, settings, new SimulatedStorage(1))::isClean);
+    }
+
+    /** Moves r3 with its disk to r3:7001, and registers that address. */
+    private void moveHostWithoutSnapshot() {
+        cluster.crashReplica("r3");
+        cluster.startReplica("r3", "r3:7001");
+        cluster.awaitSuccess(leader.log.addMember("r3", "r3:7001"));
+        cluster.awaitConvergence();
+        cluster.runForMs(50);
+        assertThat(leader.log.getStatus().lastIndex()).isLessThan(cluster.snapshotIntervalEntries / 2);
+    }
+
+    /** Restarts all replicas with r1 rolled back to {@code oldImage}. The old host of r3 starts before r3:7001 does. */
+    private void recoverWithEmptyOldHost(Map<String, byte[]> oldImage) {
+        cluster.crashAll();
+        cluster.loadBatchSize = 0;
+        cluster.getDisk("r1").replaceFiles(oldImage);
+        startOldHost("r3", new SimulatedStorage(1));
+        List.of("r1", "r2").forEach(cluster::startReplica);
+        cluster.runForMs(2_000);
+        cluster.startReplica("r3", "r3:7001");
+        cluster.waitUntil(() -> cluster.findLeader().isPresent());
     }
 
     private void moveAllHosts() {

@@ -304,7 +304,7 @@ final class ConsensusNode implements PeerListener {
         if (application.getAppliedCluster().isBootConfirmed(raft.getSelf().replicaId(), bootNonce)) {
             quorums.confirmSelf();
         }
-        network.setAddresses(raft.getLog().getCluster().addresses());
+        network.setAddresses(raft.getRegisteredAddresses());
         network.setMembership(raft.getMembership());
         network.onTick();
         durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);

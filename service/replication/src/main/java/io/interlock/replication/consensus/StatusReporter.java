@@ -128,7 +128,7 @@ record StatusReporter(
 
     private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership) {
         List<ReplicationStatus.Member> members = new ArrayList<>();
-        raft.getLog().getCluster().addresses().forEach((replicaId, address) -> {
+        raft.getRegisteredAddresses().forEach((replicaId, address) -> {
             MemberId member = findMemberId(replicaId);
             long lagEntries = leadership == null
                     ? 0

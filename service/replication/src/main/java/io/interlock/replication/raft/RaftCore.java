@@ -30,9 +30,12 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteResponse;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,9 @@ public final class RaftCore {
     private final int snapshotIntervalEntries;
     private final MemoryLog log;
     private final PassiveRuntime runtime = new PassiveRuntime();
+    /** The entries with a {@link Operation.SetAddress} that were stored at the start, until they are committed or replaced. */
+    private final List<Entry> storedAddressChanges = new ArrayList<>();
+
     private RaftNodeImpl node;
     private @Nullable RaftGroupMembersState convertedMembers;
     private Membership membership = Membership.UNKNOWN;
@@ -61,6 +67,9 @@ public final class RaftCore {
         this.snapshotIntervalEntries = snapshotIntervalEntries;
         this.log = new MemoryLog(snapshotIntervalEntries, newTermOperation);
         this.node = startNode(stored.getSnapshot(), stored.getEntries());
+        stored.getEntries().stream()
+                .filter(entry -> entry.operation() instanceof Operation.SetAddress)
+                .forEach(storedAddressChanges::add);
     }
 
     public MemoryLog getLog() {
@@ -108,6 +117,27 @@ public final class RaftCore {
     /** Returns the index of the entry or snapshot that holds {@link #getMembership}. */
     public long getMembershipIndex() {
         return node.getEffectiveMembers().getLogIndex();
+    }
+
+    /**
+     * Returns the addresses of the registered replicas. The commit index is not stored, so after a restart the committed
+     * addresses can be as old as the snapshot. The changes in the stored log therefore apply before they are committed again.
+     */
+    public Map<String, String> getRegisteredAddresses() {
+        storedAddressChanges.removeIf(entry -> entry.index() <= getCommitIndex()
+                || entry.index() > log.getLastIndex()
+                || log.getTermAt(entry.index()) != entry.term());
+        if (storedAddressChanges.isEmpty()) {
+            return log.getCluster().addresses();
+        }
+        Map<String, String> addresses = new TreeMap<>(log.getCluster().addresses());
+        for (Entry entry : storedAddressChanges) {
+            if (entry.operation() instanceof Operation.SetAddress change
+                    && !change.address().isEmpty()) {
+                addresses.replace(change.replicaId(), change.address());
+            }
+        }
+        return addresses;
     }
 
     public boolean hasCommittedInTerm() {
