@@ -13,4 +13,4 @@
   `ANSWER_TIME` with 186 late answers, and `RECOVERY` once.
 
 **Later rerun.** At `0561910`, with a load average of about 35 on 32 cores, seed 91210 still failed `ANSWER_TIME`: 15 of 17,447 answers took up to
-469 ms. The slowest was sent 0.3 s after both gateways resumed from the first fault. Every other row passed. The remaining cause was not traced.
+469 ms. The slowest was sent 0.3 s after both gateways resumed from the first fault. Every other row passed. [Known bug 17](bug-known-bug-17-late-answers-after-kills.md#when-both-gateways-resume) has the remaining work.

@@ -20,7 +20,16 @@ evictions, and a restart of the standby or the RTU one more. Two restarts of the
 During an upgrade from 3.1.0, the gateways still evict each other.
 
 **Tests.** `SingleSocketOutstationTest`, and `SingleActiveConnectionTest.standbyConnectionReturnsAfterAForeignMasterHasGone` against field-50.
-With `SocketEvictionDetector` changed to suspect and confirm nothing, all 13 cases of the former failed, at their shared assertion that the evictions stop.
+Each of these changes fails cases of the former at their own assertions. The 14th case belongs to [proxy-112](bug-proxy-110-suspension-gaps.md).
+
+| Change | Failing cases |
+| --- | --- |
+| The detector suspects and confirms nothing | 10, among them `gatewaysStopEvictingEachOther` |
+| A new leader adopts no confirmation | The leader change |
+| A suspension never ends for a takeover | All six takeovers |
+| A confirmation is never revoked; or its revocation discards all evidence | The return of the standby; the restart of the RTU |
+| An eviction during a suspension does not count | The foreign master |
+| Without a leader, a gateway never dials; or always does | Serving the SCADA; that and staying connected |
 
 **Rerun.** No disconnection in 30 s, as in the control. The script of field-50 held at 0.2 s and 0.5 s (the alarm, after 4 evictions), and in that of field-51 all 20 openings ran.
 The set-up of field-52 fails, because it needs a suspension during the upgrade.

@@ -19,4 +19,6 @@ Each of the 15 kills took one term, and `RECOVERY` passed. The cores waited for 
 **`SCHED_IDLE` is still not in the product.** The ranges overlap, and a starved compiler thread on a saturated machine remains untested.
 
 **What remains.** The slow runs had a host that took CPU time, which these lack. Pauses, power loss and three sites were not measured again.
-There is no expected-to-fail test: the simulation has no scheduler, and the delay is time in the run queue, not work that a test could count.
+
+**Test.** `SiteFailoverTest.answersAClientAtAnotherSiteLateAfterAGradualCutOff` is expected to fail. At three sites with 2% loss, the slowest of 20 simulated failovers takes 239 ms
+without any CPU time, and a client at another site adds 20 ms. No test shows the wait for a core: the simulation has no scheduler.

@@ -14,4 +14,7 @@
 | 3.1.0, without the last fix | gateways first | the load ended before the upgrade | | | 2,993 |
 
 **What remains.** We did not keep the times of the 198 failures, so they may belong to the leaders of 2.0.0 or to the new ones. That run had an election 4 s after the upgrade, and 11 decisions
-of 51 to 113 ms after it. There is no expected-to-fail test: the known cause is CPU time of a released program, which the simulation does not run.
+of 51 to 113 ms after it.
+
+**No expected-to-fail test.** The known cause is CPU time on the state thread of 2.0.0. No change to this release could make a test of that pass, and
+`scripts/upgrade-check` fails or passes with the load of the machine. `OverloadTest` covers the share of the state thread that this release's leader leaves to requests.

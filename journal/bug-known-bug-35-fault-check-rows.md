@@ -55,7 +55,8 @@ up to five more with other seeds. A violation in any of them fails the test.
   The checker also accepts a safe close that is refused as undecided. `CheckerGapTest` has three such records, marked as expected to fail.
 - `DecisionVerifier` and `EvaluatorPropertyTest` keep theirs for undecided searches, whose outcome [depends on a replica's caches](bug-known-bug-14-undecided-refusals.md#still-open).
   A stricter verifier would report correct leaders.
-- The surviving mutants (38) were not examined again. A run of the mutation tests did not fit the time, and no test can show that gap.
+- `EvaluatorPropertyTest` also tolerates needless conflicts (37): 12 refusals and 3 preemptions in 72,000 cases. `findsAConflictThatTheOracleLacks` has one of each, and is expected to fail.
+- The surviving mutants (38) have no expected-to-fail test. By reading, they change no verdict, so no test of behavior can kill them. [Some newer classes](mutation.md#classes-after-310) had survivors that could; those are now killed.
 
 **Cost.** None in the service. The record gains `gatewayChange` lines and the ages of late stations. `FaultRunTest` takes about 75 s longer on four cores.
 

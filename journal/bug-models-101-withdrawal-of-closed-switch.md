@@ -8,6 +8,6 @@
   journal's user filter accepts "the restore".
 - **Cost:** Only at format level 4.
 - **Test:** `SwitchReleaseTest.endsTheWithdrawalOfALocallyClosedBreakerWithoutReleasingItsNextTrip` and
-  `endsOnlyTheWithdrawalOfARestoreAtABreakerThatItFindsClosed` failed without the fix, and pass with it. `ClientCommandsTest` covers the
-  filter.
+  `endsOnlyTheWithdrawalOfARestoreAtABreakerThatItFindsClosed` failed without the fix, and pass with it. Without the fix of the filter,
+  `DurabilityPromisesTest.restoreDoesNotReviveUsedPermitOrForgetItsCommand` fails with status 404 where it lists the restore's withdrawal.
 - **Rerun:** The case and its control held on a real cluster, in one run each.

@@ -8,6 +8,9 @@
 | proxy-111 | A slow uplink caused no takeover, because only a connected standby was compared with it. | A suspended one is too. | `SingleSocketOutstationTest.suspendedGatewayTakesOverFromOneWithASlowUplink` |
 | proxy-112 | A standby that restarted without the replicas knew no suspension, and evicted without end. | Without a leader, a gateway does not dial while the other one is active and has one. | `SingleSocketOutstationTest.standbyThatRestartsWithoutTheReplicasStopsEvicting` |
 
+**Cost,** from reading. No format or message changes. A gateway without a leader opens no standby connection while the other one is active and has a leader, even at an ordinary RTU, so
+a takeover then needs a new connection. At a single-socket RTU, a takeover for a slow uplink ends the SCADA's connection.
+
 **Not covered.** proxy-112 remains if the gateways cannot reach each other either. An ordinary RTU that ends three started connections, each just as the other
 gateway connects, can still leave its standby suspended until its next restart. That standby dials to take over.
 

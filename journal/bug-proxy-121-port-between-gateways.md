@@ -8,4 +8,5 @@
 
 **Fix.** An upgrade step. Acknowledging earlier would lose events again (known bug 10). The link's problem text still blames the poll.
 
-**Test.** None; `EventThroughputTest` covers gateways that reach each other, and those that do not.
+**Test.** `EventThroughputTest.busyStationWithoutAMasterIsFreshOnlyIfTheGatewaysReachEachOther` has that case. It passes with the port open. With the port blocked
+the station still turns stale, which is marked as expected to fail.

@@ -137,3 +137,15 @@ a proof. We removed each alone, and summed the mean steps of the eight traces of
 
 The order of conflicts and the queue of renewals need no trust, but by our estimate their interfaces would be half as long as they are. The limit of 2,650
 lines therefore needs a slower kernel, or fewer kinds of proof steps, which logged proofs use.
+
+## Classes after 3.1.0
+
+The kernel has gained about 700 lines. Only these classes were mutated since, with `CLASSES`:
+
+| Class | Mutants | Undetected | With new tests | Remarks |
+| --- | --- | --- | --- | --- |
+| `RecentTrips` | 17 | 16 | 0 | Its only tests were in the state module, which the run omits. `RecentTripsTest` is new |
+| `PlainBounds` | 42 | 4 | 0 | `PlainBoundsTest` adds quantifiers, deferred formulas and unknown earthing switches |
+| `EnclosureCache` | 55 | 14 | 14 | By reading, they change which islands are stored, or the count of steps |
+
+The new tests found no defect in the unmutated kernel.
