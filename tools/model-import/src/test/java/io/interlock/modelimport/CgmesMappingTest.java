@@ -118,7 +118,8 @@ class CgmesMappingTest extends ImportTestBase {
     void keepsConductorThatHasGroundBetweenTwoSwitches() {
         document.addEquipment("BusbarSection", "busbar", "a3");
         document.addSwitch("Disconnector", "Q9", true, "a2", "a3").addEquipment("Ground", "earth", "a2");
-        var result = importDocuments();
+        assertXmlRefused(document.buildXml(), "'Q0'", "'Q9'", "kind");
+        var result = importWithOverlay(document.buildXml(), "kind,Q0,,BREAKER", "kind,Q9,,DISCONNECTOR");
         assertThat(getRoles(result))
                 .containsEntry("Q0", EquipmentRole.BREAKER)
                 .containsEntry("Q9", EquipmentRole.DISCONNECTOR)

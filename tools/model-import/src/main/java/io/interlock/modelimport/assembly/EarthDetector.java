@@ -1,5 +1,6 @@
 package io.interlock.modelimport.assembly;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +23,9 @@ final class EarthDetector {
         NAME,
         /** It holds one switch and nothing else. */
         DEAD_END,
-        /** It has an earth, and only switches other than breakers, which may all be earthing switches. */
+        /** No switch separates it from an earth. No other equipment proves that it is a conductor. */
         EARTHED_JUNCTION,
-        /** A {@link #JUNCTION} that is named like the earth, and was not live. */
+        /** It is named like the earth, holds only switches and busbars, and was not live. */
         NAMED_JUNCTION,
         /** It holds only disconnectors, and may be either a conductor or the earth. */
         JUNCTION,
@@ -37,12 +38,19 @@ final class EarthDetector {
     private final SourceNetwork network;
     private final EquipmentGraph graph;
     private final Set<String> liveNodes;
+    private final Set<String> earthedNodes;
     private final Map<String, Evidence> evidenceByNode = new HashMap<>();
 
     EarthDetector(SourceNetwork network) {
         this.network = network;
         graph = new EquipmentGraph(network);
         liveNodes = findLiveNodes(network, graph);
+        earthedNodes = graph.findReachableNodes(
+                network.getEquipment().stream()
+                        .filter(item -> item.role() == EquipmentRole.EARTH)
+                        .flatMap(item -> item.nodes().stream())
+                        .toList(),
+                item -> item.role() == EquipmentRole.LINE);
     }
 
     Evidence getEvidence(String node) {
@@ -50,6 +58,35 @@ final class EarthDetector {
     }
 
     private Evidence classifyNode(String node) {
+        return Collections.min(List.of(classifySwitchNode(node), classifyPossibleEarth(node)));
+    }
+
+    /**
+     * An earth bar may be exported as a busbar, its strap as a line, a neutral as a terminal of a transformer, and an
+     * earthing switch as any switch. A closed fictitious switch can even merge the earth with a conductor.
+     */
+    private Evidence classifyPossibleEarth(String node) {
+        List<Equipment> conductors = graph.getConductors(node);
+        List<Equipment> switches = conductors.stream()
+                .filter(item -> item.role() != EquipmentRole.BUSBAR)
+                .toList();
+        boolean isJunction = conductors.size() > 1 && switches.stream().allMatch(Equipment::isSeriesSwitch);
+        boolean isEarthed = earthedNodes.contains(node);
+        if (!isEarthed && !(isJunction && hasEarthName(node) && !liveNodes.contains(node))) {
+            return Evidence.NONE;
+        }
+        if (isJunction && switches.stream().allMatch(item -> item.role() == EquipmentRole.EARTHING_SWITCH)) {
+            return Evidence.DECLARED;
+        }
+        return isEarthed ? Evidence.EARTHED_JUNCTION : Evidence.NAMED_JUNCTION;
+    }
+
+    private boolean hasEarthName(String node) {
+        return EARTH_NAME.matcher(network.getNodeName(node)).find();
+    }
+
+    /** Classifies a node that holds no conductors other than series switches. */
+    private Evidence classifySwitchNode(String node) {
         List<Equipment> switches = graph.getConductors(node);
         if (!switches.stream().allMatch(Equipment::isSeriesSwitch)) {
             return Evidence.NONE;
@@ -59,8 +96,7 @@ final class EarthDetector {
                 .count();
         boolean hasOnlyIsolators =
                 switches.stream().noneMatch(item -> item.role().isLoadBreaking());
-        boolean isNamed = hasOnlyIsolators
-                && EARTH_NAME.matcher(network.getNodeName(node)).find();
+        boolean isNamed = hasOnlyIsolators && hasEarthName(node);
         boolean hasEarth = graph.hasRole(node, EquipmentRole.EARTH);
         boolean mayBeConductor = switches.size() > 1
                 && declaredCount < switches.size()
@@ -71,18 +107,14 @@ final class EarthDetector {
         if (declaredCount == switches.size()) {
             return Evidence.DECLARED;
         }
-        // An earthing switch with a making capacity may be exported as a load-break switch.
-        if (hasEarth && switches.stream().noneMatch(item -> item.role() == EquipmentRole.BREAKER)) {
-            return Evidence.EARTHED_JUNCTION;
-        }
         // The earth cannot have been live when the export was made. Evidence to the contrary needs a confirmation.
         if (liveNodes.contains(node)) {
             boolean isNormallyOpenEnd =
                     switches.size() == 1 && network.hasWarning(ImportWarning.POSITION_NOT_NORMAL, switches.getFirst());
             return hasOnlyIsolators && (isNamed || isNormallyOpenEnd) ? Evidence.JUNCTION : Evidence.NONE;
         }
-        if (isNamed && !hasEarth) {
-            return mayBeConductor ? Evidence.NAMED_JUNCTION : Evidence.NAME;
+        if (isNamed && !mayBeConductor) {
+            return Evidence.NAME;
         }
         if (switches.size() == 1) {
             // A dead end outside every station leads to another network.
@@ -96,10 +128,11 @@ final class EarthDetector {
         return switches.stream()
                 .filter(item -> item.role() == EquipmentRole.EARTHING_SWITCH)
                 .flatMap(item -> item.nodes().stream())
-                .filter(end -> !end.equals(node) && !graph.hasRole(end, EquipmentRole.EARTH))
+                .filter(end -> !end.equals(node) && !earthedNodes.contains(end))
                 .flatMap(end -> graph.getConductors(end).stream())
                 .map(Equipment::role)
-                .anyMatch(role -> role.isLoadBreaking() || (!role.isSwitch() && role != EquipmentRole.SHUNT));
+                .anyMatch(role -> role.isLoadBreaking()
+                        || (!role.isSwitch() && role != EquipmentRole.SHUNT && role != EquipmentRole.BUSBAR));
     }
 
     /**

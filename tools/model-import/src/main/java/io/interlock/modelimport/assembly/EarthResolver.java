@@ -10,6 +10,8 @@ import java.util.TreeSet;
 
 /** Reduces every way of modeling an earth to a one-terminal earthing switch, and marks the switches that may be one. */
 final class EarthResolver {
+    /** The class of the unconfirmed switches that no other switch separates from an earth. */
+    private static final String AT_EARTH_CLASS = "unconfirmed_at_earth";
 
     private final SourceNetwork network;
     private final Set<String> resolvedIds = new HashSet<>();
@@ -35,15 +37,9 @@ final class EarthResolver {
      * is evidently live. A side with a source always is, even a stopped one, so no form of such switches is safe there.
      */
     static void rejectUnconfirmedEarthsAtSources(SourceNetwork network) {
-        EquipmentGraph graph = new EquipmentGraph(network);
-        Set<String> sourceZones = graph.findSuppliedNodes(item -> true);
+        Set<String> sourceZones = new EquipmentGraph(network).findSuppliedNodes(item -> true);
         for (Equipment item : network.getEquipment()) {
-            if (item.isSeriesSwitch()
-                    && network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item)
-                    && item.nodes().stream()
-                            .filter(sourceZones::contains)
-                            .flatMap(node -> graph.getConductors(node).stream())
-                            .anyMatch(other -> network.hasWarning(ImportWarning.DIRECT_EARTH, other))) {
+            if (network.hasClass(AT_EARTH_CLASS, item) && item.nodes().stream().anyMatch(sourceZones::contains)) {
                 network.addError(
                         item.getLabel(),
                         "it may be an earthing switch on a shared earth, and a source can reach it. Add an overlay row for its id that sets kind to EARTHING_SWITCH or "
@@ -64,11 +60,16 @@ final class EarthResolver {
             if (item.role() != EquipmentRole.SHUNT || item.nodes().size() < 2) {
                 return item;
             }
-            List<String> nodes = item.nodes().stream()
-                    .filter(node -> !graph.hasRole(node, EquipmentRole.EARTH)
-                            && graph.getConductors(node).size() > 1)
+            List<String> connectedNodes = item.nodes().stream()
+                    .filter(node -> graph.getConductors(node).size() > 1)
                     .toList();
-            return item.withNodes(nodes.isEmpty() ? item.nodes().subList(0, 1) : nodes);
+            if (connectedNodes.isEmpty()) {
+                return item.withNodes(item.nodes().subList(0, 1));
+            }
+            List<String> unearthedNodes = connectedNodes.stream()
+                    .filter(node -> !graph.hasRole(node, EquipmentRole.EARTH))
+                    .toList();
+            return item.withNodes(unearthedNodes.isEmpty() ? connectedNodes : unearthedNodes);
         });
     }
 
@@ -97,7 +98,9 @@ final class EarthResolver {
                 network.addError(
                         item.getLabel(),
                         "both terminals connect to other equipment, so its earth side is unknown."
-                                + " If other earthing switches share its earth node, set their kind in an overlay");
+                                + " If other earthing switches share its earth node, set their kind in an overlay."
+                                + " Otherwise add a kind row for its id, with the terminal (1 or 2) of the conductor among the nodes "
+                                + item.nodes());
             }
             return earthingSwitch;
         }
@@ -109,7 +112,8 @@ final class EarthResolver {
         if (evidence == Evidence.EARTH) {
             return earthingSwitch;
         }
-        if (item.role().isLoadBreaking() && !item.open() && evidence != Evidence.EARTHED_JUNCTION) {
+        boolean isAtEarth = evidence == Evidence.EARTHED_JUNCTION || evidence == Evidence.NAMED_JUNCTION;
+        if (item.role().isLoadBreaking() && !item.open() && !isAtEarth) {
             return item;
         }
         resolvedIds.add(item.id());
@@ -122,6 +126,9 @@ final class EarthResolver {
         }
         network.addClass(className, item.id());
         network.addWarning(ImportWarning.KIND_UNCONFIRMED, item.id());
+        if (isAtEarth) {
+            network.addClass(AT_EARTH_CLASS, item.id());
+        }
         if (evidence == Evidence.NAMED_JUNCTION) {
             possibleEarthNodes.add(item.nodes().get(earthSide));
         }

@@ -1,0 +1,20 @@
+# models-140: A shared Ground on a node with a busbar was imported without a question
+
+- **Found by:** The model-run test of the fixes of imports.
+- **Symptom:** The earthing switches became plain series switches, and a close onto the earth was dispatched.
+- **Cause:** As in models-41, -60, -80 and -110: the import took other equipment at a Ground as proof of a conductor. Each fix had removed
+  one such proof. A busbar, a breaker, a shunt, a transformer, a load, a spare earthing switch, and a jumper or line before the Ground remained.
+- **Fix:** Nothing counts as that proof. Each switch that no other switch separates from a Ground is unconfirmed, and the import fails if a
+  source can reach it. CGMES and IIDM share this step. A `kind` row can name the `terminal` of an earthing switch, so that an overlay can
+  answer in every topology.
+- **Related paths, also fixed:** A node named like the earth was ignored if it had a busbar or a breaker. A busbar behind a declared earthing
+  switch made the switch's other node the earth, which dropped a Ground there. A shunt with a Ground on its connected side could move to its
+  unconnected terminal, which made its breaker an earthing switch.
+- **Where a Ground still leaves the model:** Behind a single switch, which becomes the earthing switch; behind switches that are all declared,
+  or of which a declared one leads to a certain conductor; behind a shunt whose other terminal is connected and has no Ground; on a node without
+  conductors; and by a `remove` row.
+- **Cost:** An export with a Ground directly on a conductor needs `kind` rows for the switches around it.
+  `CgmesMappingTest.keepsConductorThatHasGroundBetweenTwoSwitches` now expects the rejection, and makes its former assertions with those rows:
+  its topology equals that of a shared Ground with a breaker.
+- **Test:** `SharedEarthTest`. Without the fix, 154 of its 162 generated topologies, and its 6 other exports, failed at the expected rejection.
+- **Rerun:** RERUN

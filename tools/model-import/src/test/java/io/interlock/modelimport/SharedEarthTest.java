@@ -1,0 +1,202 @@
+package io.interlock.modelimport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.interlock.core.model.ModelDefinition.Load;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.modelimport.assembly.ImportWarning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Exports that do not show whether the node g is the earth or an earthed conductor.
+ *
+ * <pre>
+ * G - a1 -[Q0]- a2 -/Q9- a3 - E
+ *               +-X- g -Y-+
+ * </pre>
+ */
+class SharedEarthTest extends ImportTestBase {
+    private static final Map<String, SwitchKind> KINDS_BY_CLASS = Map.of(
+            "Disconnector", SwitchKind.DISCONNECTOR,
+            "LoadBreakSwitch", SwitchKind.LOAD_BREAK_SWITCH,
+            "Breaker", SwitchKind.BREAKER);
+
+    /** What the node g has besides X and Y. */
+    enum Attachment {
+        GROUND,
+        BUSBAR,
+        LOAD,
+        TRANSFORMER,
+        SHUNT,
+        SPARE_SWITCH,
+        GROUND_BEHIND_JUMPER,
+        GROUND_BEHIND_LINE,
+        BUSBAR_BEHIND_JUNCTION
+    }
+
+    private final CimDocumentBuilder document = CimDocumentBuilder.createTwoStations(CimDocumentBuilder.CGMES_3_0)
+            .addStation("C", "g", "h", "grounded")
+            .addSwitch("Disconnector", "Q9", false, "a2", "a3")
+            .addEquipment("EnergyConsumer", "E", "a3");
+
+    static List<Arguments> generateTopologies() {
+        List<String> classNames = KINDS_BY_CLASS.keySet().stream().sorted().toList();
+        List<Arguments> topologies = new ArrayList<>();
+        for (Attachment attachment : Attachment.values()) {
+            for (String classOfX : classNames) {
+                for (String classOfY : classNames) {
+                    topologies.add(Arguments.of(attachment, classOfX, classOfY, true));
+                    topologies.add(Arguments.of(attachment, classOfX, classOfY, false));
+                }
+            }
+        }
+        return topologies;
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateTopologies")
+    void requiresTheKindOfEachSwitchAtAGround(Attachment attachment, String classOfX, String classOfY, boolean isOpen) {
+        addAttachment(attachment);
+        String xml = document.addSwitch(classOfX, "X", isOpen, "a2", "g")
+                .addSwitch(classOfY, "Y", isOpen, "g", "a3")
+                .buildXml();
+        SwitchKind kindOfX = KINDS_BY_CLASS.get(classOfX);
+        SwitchKind kindOfY = KINDS_BY_CLASS.get(classOfY);
+
+        assertXmlRefused(xml, "'X'", "'Y'", "kind");
+        assertThatThrownBy(() -> importWithOverlay(xml, "kind,X,," + kindOfX)).hasMessageContaining("'Y'");
+
+        assertEarthingSwitches(importWithOverlay(xml, "kind,X,,EARTHING_SWITCH,1", "kind,Y,,EARTHING_SWITCH,2"));
+
+        var conductor = importWithOverlay(xml, "kind,X,," + kindOfX, "kind,Y,," + kindOfY);
+        assertThat(conductor.model().getDefinition().switches())
+                .extracting(Switch::id, Switch::kind, Switch::kindUnconfirmed)
+                .contains(
+                        tuple("X", kindOfX, false),
+                        tuple("Y", kindOfY, false),
+                        tuple("earth", SwitchKind.EARTHING_SWITCH, false));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"g, true, Disconnector", "grounded, false, Disconnector", "grounded, false, Breaker"})
+    void needsNoTerminalAtAnEarthBar(String node, boolean hasGround, String className) {
+        document.addEquipment("BusbarSection", "bar", node)
+                .addSwitch(className, "X", true, "a2", node)
+                .addSwitch("Disconnector", "Y", true, node, "a3");
+        if (hasGround) {
+            document.addEquipment("Ground", "earth", node);
+        }
+
+        assertXmlRefused(document.buildXml(), "'X'", "'Y'", "kind");
+        assertEarthingSwitches(
+                importWithOverlay(document.buildXml(), "kind,X,,EARTHING_SWITCH", "kind,Y,,EARTHING_SWITCH"));
+    }
+
+    @Test
+    void requiresTheKindAtAnEarthBarInIidm() {
+        String xml = """
+                <network xmlns="http://www.powsybl.org/schema/iidm/equipment/1_12" id="grid" forecastDistance="0"
+                    caseDate="2026-01-01T00:00:00.000Z" sourceFormat="test" minimumValidationLevel="EQUIPMENT">
+                  <substation id="A"><voltageLevel id="V" nominalV="132" topologyKind="NODE_BREAKER">
+                    <nodeBreakerTopology>
+                      <busbarSection id="bar" node="1"/>
+                      <switch id="X" kind="DISCONNECTOR" retained="false" open="true" node1="0" node2="1"/>
+                      <internalConnection node1="1" node2="2"/>
+                    </nodeBreakerTopology>
+                    <generator id="G" energySource="OTHER" minP="0" maxP="1" voltageRegulatorOn="false" node="0"/>
+                    <ground id="earth" node="2"/>
+                  </voltageLevel></substation>
+                </network>""";
+
+        assertXmlRefused(xml, "'X'", "kind");
+        assertThat(getSwitch(importWithOverlay(xml, "kind,X,,EARTHING_SWITCH"), "X"))
+                .extracting(Switch::node1, Switch::node2)
+                .containsExactly("V#0", null);
+    }
+
+    @Test
+    void keepsTheGroundOfAConductorWhoseEarthingSwitchLeadsToABusbar() {
+        String xml = document.addSwitch("Disconnector", "X", true, "a2", "g")
+                .addSwitch("Disconnector", "Y", true, "g", "a3")
+                .addEquipment("Ground", "earth", "g")
+                .addSwitch("GroundDisconnector", "Q8", true, "g", "h")
+                .addEquipment("BusbarSection", "bar", "h")
+                .buildXml();
+
+        assertXmlRefused(xml, "'Q8'", "terminal", "[g, h]");
+        var result =
+                importWithOverlay(xml, "kind,Q8,,EARTHING_SWITCH,1", "kind,,unconfirmed_disconnector,DISCONNECTOR");
+        assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH)).containsExactly("earth");
+        assertThat(getSwitch(result, "X").node2()).isEqualTo("g");
+    }
+
+    @Test
+    void keepsTheGroundBetweenAShuntAndItsSwitch() {
+        String xml = document.addSwitch("Breaker", "X", true, "a2", "g")
+                .addEquipment("LinearShuntCompensator", "R", "h", "g")
+                .addEquipment("Ground", "earth", "g")
+                .buildXml();
+
+        assertXmlRefused(xml, "'X'", "kind");
+        assertThat(importWithOverlay(xml, "kind,X,,BREAKER")
+                        .model()
+                        .getDefinition()
+                        .loads())
+                .contains(new Load("R", null, "g", true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kind,Q9,,DISCONNECTOR,1",
+                "kind,Q9,,EARTHING_SWITCH,3",
+                "kind,Q9,,EARTHING_SWITCH,A",
+                "kind,,Disconnector,EARTHING_SWITCH,1",
+                "kind,Q9,,EARTHING_SWITCH,1\nkind,Q9,,EARTHING_SWITCH,2",
+                "kind,Q9,,EARTHING_SWITCH,1\nkind,Q9,,DISCONNECTOR"
+            })
+    void rejectsInvalidTerminalOfAKindRow(String rows) {
+        assertThatThrownBy(() -> importWithOverlay(document.buildXml(), rows)).hasMessageContaining("terminal");
+    }
+
+    private static void assertEarthingSwitches(ModelImporter.Result result) {
+        assertThat(List.of(getSwitch(result, "X"), getSwitch(result, "Y")))
+                .extracting(Switch::kind, Switch::node1, Switch::kindUnconfirmed)
+                .containsExactly(
+                        tuple(SwitchKind.EARTHING_SWITCH, "a2", false), tuple(SwitchKind.EARTHING_SWITCH, "a3", false));
+    }
+
+    private void addAttachment(Attachment attachment) {
+        String groundNode = "g";
+        switch (attachment) {
+            case GROUND -> {}
+            case BUSBAR -> document.addEquipment("BusbarSection", "bar", "g");
+            case LOAD -> document.addEquipment("EnergyConsumer", "F", "g");
+            case TRANSFORMER -> document.addEquipment("PowerTransformer", "T", "b2", "g");
+            case SHUNT -> document.addEquipment("GroundingImpedance", "R", "g");
+            case SPARE_SWITCH -> document.addSwitch("GroundDisconnector", "Z", true, "g", "h");
+            case GROUND_BEHIND_JUMPER -> {
+                document.addSwitch("Jumper", "J", false, "g", "h");
+                groundNode = "h";
+            }
+            case GROUND_BEHIND_LINE -> {
+                document.addEquipment("ACLineSegment", "L", "g", "h");
+                groundNode = "h";
+            }
+            case BUSBAR_BEHIND_JUNCTION ->
+                document.addEquipment("Junction", "J", "g", "h").addEquipment("BusbarSection", "bar", "h");
+        }
+        document.addEquipment("Ground", "earth", groundNode);
+    }
+}
