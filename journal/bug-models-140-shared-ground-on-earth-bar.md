@@ -17,4 +17,6 @@
   `CgmesMappingTest.keepsConductorThatHasGroundBetweenTwoSwitches` now expects the rejection, and makes its former assertions with those rows:
   its topology equals that of a shared Ground with a breaker.
 - **Test:** `SharedEarthTest`. Without the fix, 154 of its 162 generated topologies, and its 6 other exports, failed at the expected rejection.
-- **Rerun:** RERUN
+- **Rerun:** On a real cluster, in one run each, the close was dispatched before the fix, with the busbar and with the breaker. Now both exports are
+  rejected, and with `kind` rows the close is refused. The control held before and after. The models and questions of 8 conformity grids and both
+  French snapshots are byte-identical; none of them has a Ground.
