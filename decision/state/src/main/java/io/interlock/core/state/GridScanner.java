@@ -159,14 +159,27 @@ public final class GridScanner {
             };
             listTags(station, TagKind.HOLD)
                     .forEach(hold -> subjectCollector.accept(hold.id(), state.findTagTarget(hold)));
-            listEarths(station).stream()
-                    .filter(earth -> earth.isApplied()
-                            || previous.isBackFedSubject(earth.id())
-                            || previous.deadSourceSubjects().contains(earth.id()))
-                    .forEach(earth -> subjectCollector.accept(earth.id(), earth.node()));
+            for (Earth earth : listEarths(station)) {
+                if (earth.isApplied()
+                        || previous.isBackFedSubject(earth.id())
+                        || previous.deadSourceSubjects().contains(earth.id())) {
+                    subjectCollector.accept(earth.id(), earth.node());
+                }
+                if (isNewlySuppliedWithoutLiveSensor(earth, station) && !deadSourceSubjects.contains(earth.id())) {
+                    deadSourceSubjects.add(earth.id());
+                }
+            }
             List<BackFeed> loads = new ArrayList<>();
             visitCustomers(station, collectBackFeeds(previous.backFedLoads(), loads));
             return new LiveEvidence(subjects, loads, deadSourceSubjects);
+        }
+
+        /** The alarm of such an earth rests on its source alone, so a sensor that later reads live is new evidence. */
+        private boolean isNewlySuppliedWithoutLiveSensor(Earth earth, StationFindings previous) {
+            return earth.isApplied()
+                    && !previous.liveEarths().contains(earth.id())
+                    && grid.reachesSource(earth.node())
+                    && !grid.reachesLiveSensor(earth.node());
         }
 
         /** Returns a visitor that adds a node's back-feed to {@code backFeeds} until a source, a dead sensor or an open switch ends it. */

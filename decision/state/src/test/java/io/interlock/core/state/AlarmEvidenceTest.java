@@ -148,6 +148,25 @@ class AlarmEvidenceTest {
     }
 
     @Test
+    void raisesAClearedEarthAlarmOnceWhenTheUnknownSensorOfItsTieLineTurnsLive() {
+        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
+        interlock.changePoint("V", PointValue.BAD_QUALITY);
+        interlock.changePoint("V2", PointValue.BAD_QUALITY);
+        changeAndScan("Q8", PointValue.CLOSED);
+        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+        scanGrid();
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.EARTHED_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).contains(AlarmCode.EARTHED_SECTION_LIVE);
+        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+
+        changeAndScan("V", PointValue.BAD_QUALITY);
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.EARTHED_SECTION_LIVE);
+    }
+
+    @Test
     void raisesAClearedHoldAlarmAfterAnUnknownReadingBesideAStuckSensor() {
         addHold();
         changeAndScan("V", PointValue.LIVE);

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param backFedSubjects the holds and earths whose section reached a live sensor, but no source
  * @param backFedLoads the customers that reached a live sensor, but no source
- * @param deadSourceSubjects the holds and earths whose section read dead although it reached a source, as a switched-off tie line does
+ * @param deadSourceSubjects the holds and earths whose section read dead although it reached a source, as a switched-off tie line does,
+ *     and the earths that have reached no live sensor since a source raised their alarm
  */
 public record LiveEvidence(
         List<BackFeed> backFedSubjects, List<BackFeed> backFedLoads, List<String> deadSourceSubjects) {
