@@ -195,6 +195,25 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
+    void rejectsAResumptionThatHasNotSeenTheTripOfTheStepsOwnBreaker() {
+        String id = startClosing("F0", "X0");
+        runStep("alice", createStep(id, "F0", Action.CLOSE));
+        interlock.changePoint("T0", PointValue.OPEN, PointValue.CLOSED);
+        var seenKey = new Request.OrderRequest.InterruptionKey(
+                1, getOrder(id).steps().getFirst().interruption().wallTimeMs());
+        interlock.advanceTime(500);
+
+        interlock.changePoint("F0", PointValue.OPEN);
+
+        assertRejected(
+                "alice",
+                new Request.OrderRequest.ResumeOrder(null, id, "fault cleared", List.of(seenKey)),
+                "F0 at A tripped");
+        interlock.executeInField(interlock.requestAndDispatch("F0", Action.CLOSE));
+        assertThat(getOrder(id).stopReason()).isNotNull();
+    }
+
+    @Test
     void staysStoppedAfterAnUpstreamTripWhileOtherCommandsMoveTheSwitch() {
         String id = startClosing("F0", "X0");
         runStep("alice", createStep(id, "F0", Action.CLOSE));

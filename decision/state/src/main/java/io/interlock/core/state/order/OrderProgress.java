@@ -51,17 +51,17 @@ final class OrderProgress {
                 resolveStep(pendingIndex, movement.user());
             }
         } else if (undoesStep && doneIndex < nextIndex) {
-            interruptStep(doneIndex, OrderRules.describeDeparture(state, movement));
+            applyDeparture(doneIndex, movement);
         } else if (undoesStep) {
             // It was done out of turn, and its turn is still to come.
             setStep(doneIndex, steps.get(doneIndex).withCompletion(null));
             if (isTrip) {
-                interruptStep(doneIndex, OrderRules.describeDeparture(state, movement));
+                applyDeparture(doneIndex, movement);
             }
         } else if (doneIndex != NONE) {
             resolveStep(doneIndex, movement.user());
         } else if (isTrip) {
-            interruptStep(pendingIndex, OrderRules.describeDeparture(state, movement));
+            applyDeparture(pendingIndex, movement);
         }
         if (isAtCircuitTripLevel
                 && isTrip
@@ -98,14 +98,8 @@ final class OrderProgress {
                 && (step.completion() == null || step.completion().moved())) {
             String message =
                     OrderRules.describeDeparture(state, trip).message() + " This step may have closed onto a fault.";
-            // A new cause replaces an unresolved one, so that a request to resume must have seen it.
-            if (!step.hasUnresolvedInterruption()
-                    || !Objects.requireNonNull(step.interruption()).message().equals(message)) {
-                setStep(
-                        index,
-                        step.withInterruption(
-                                new OrderStep.Interruption(trip.wallTimeMs(), message, null, /* needsResume= */ true)));
-            }
+            replaceInterruption(
+                    index, new OrderStep.Interruption(trip.wallTimeMs(), message, null, /* needsResume= */ true));
         }
     }
 
@@ -181,6 +175,28 @@ final class OrderProgress {
         }
         while (nextIndex < steps.size() && steps.get(nextIndex).completion() != null) {
             nextIndex++;
+        }
+    }
+
+    private void applyDeparture(int index, Movement movement) {
+        OrderStep.Interruption departure = OrderRules.describeDeparture(state, movement);
+        if (isAtCircuitTripLevel && OrderRules.isTrip(state, movement)) {
+            replaceInterruption(index, departure);
+        } else {
+            interruptStep(index, departure);
+        }
+    }
+
+    /** A trip replaces another unresolved cause, so that a request to resume must have seen it. It inherits needsResume. */
+    private void replaceInterruption(int index, OrderStep.Interruption trip) {
+        OrderStep step = steps.get(index);
+        OrderStep.Interruption previous = step.hasUnresolvedInterruption() ? step.interruption() : null;
+        if (previous == null || !previous.message().equals(trip.message())) {
+            boolean needsResume = trip.needsResume() || (previous != null && previous.needsResume());
+            setStep(
+                    index,
+                    step.withInterruption(
+                            new OrderStep.Interruption(trip.wallTimeMs(), trip.message(), null, needsResume)));
         }
     }
 
