@@ -12,9 +12,6 @@ Each came from reading, or was seen once.
 - An event log that is sent in parts clears the peer's copy at its first part, and a repeated claim can replace a longer copy.
 - An RTU whose k exceeds the gateway's, or that answers a group interrogation with qualifier 20, may make an old reply count.
 - `LINK_DEGRADED` may always be active at an RTU that keeps only its newest connection.
-- A trip of a step's own breaker does not replace an unresolved upstream interruption, so one `resume` resolves both.
 - A reload at the console's sign-in form loses the kept notices. After a key rotation, a JWT without `kid` may get 401 for 5 minutes.
 - While an inherited event log is incomplete, replies still reach the SCADA, so older events could follow them.
 - A standby without a leader does not dial a single-socket RTU while its peer is active, so the SCADA's STARTDT may not activate it.
-- An interim report of a takeover can turn OPEN into INTERMEDIATE and back. Its effect on releases and orders is unchecked.
-- An earthed tie line whose sensor was unknown, and not dead, before it turned live may raise no alarm.
