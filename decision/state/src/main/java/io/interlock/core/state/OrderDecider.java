@@ -110,7 +110,13 @@ public final class OrderDecider {
     private void requireReleasedCircuits(SwitchingOrder order, int index) {
         OrderStep step = order.steps().get(index);
         Command resolved = context.createChecker().resolveCommand(step.device(), step.action(), step.synchronize());
-        String obstacle = resolved.isClose() ? OrderRules.findCloseObstacle(context.state(), resolved.device()) : null;
+        if (!resolved.isClose()) {
+            return;
+        }
+        String obstacle = OrderRules.findCloseObstacle(context.state(), resolved.device());
+        if (obstacle == null) {
+            obstacle = ReleaseDecider.findRestoreObstacle(context.state(), context.archive(), resolved.device());
+        }
         if (obstacle != null) {
             throw RejectedException.createConflict(
                     "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));

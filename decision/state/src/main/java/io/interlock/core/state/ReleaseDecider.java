@@ -14,6 +14,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.state.order.OrderTable;
 import java.util.ArrayList;
@@ -21,7 +22,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,15 +50,41 @@ final class ReleaseDecider {
 
     /**
      * Returns the entry that follows the upgrade from a format level that stores no withdrawal, if the last restore logged one
-     * at that level. It covers the breakers that an order has still to close, and that nobody has released since.
+     * at that level.
      */
     static Optional<EntryContent.Answer> repeatRestoreWithdrawal(InterlockState state, ArchiveLookup archive) {
+        return createWithdrawal(null, listUnstoredWithdrawals(state, archive));
+    }
+
+    /** Returns a sentence on why no order may close {@code device} until that entry is logged, or null if one may. */
+    static @Nullable String findRestoreObstacle(InterlockState state, ArchiveLookup archive, int device) {
+        if (state.getFormatLevel() >= OrderTable.EVENT_LEVEL) {
+            return null;
+        }
+        Set<String> withdrawnIds = Set.copyOf(listUnstoredWithdrawals(state, archive));
+        if (withdrawnIds.isEmpty()) {
+            return null;
+        }
+        GridModel model = state.getModel();
+        IntPredicate isWithdrawn =
+                other -> withdrawnIds.contains(model.getPoints().getId(other));
+        OptionalInt withdrawn = isWithdrawn.test(device)
+                ? OptionalInt.of(device)
+                : new CircuitSearch(state.getTopology()).findRestrictedEnd(device, isWithdrawn);
+        return withdrawn.isEmpty()
+                ? null
+                : "The release of %s was withdrawn by %s. An order energizes its circuit only after a release."
+                        .formatted(model.describePoint(withdrawn.getAsInt()), SwitchRelease.RESTORE_USER);
+    }
+
+    /** Lists the breakers of such a withdrawal that an order has still to close, and that nobody has released since. */
+    private static List<String> listUnstoredWithdrawals(InterlockState state, ArchiveLookup archive) {
         Receipt original = archive.findReceipt(SwitchRelease.RESTORE_USER, formatRestoreRequestId(state));
         if (original == null || !(original.reply() instanceof SwitchRelease withdrawal)) {
-            return Optional.empty();
+            return List.of();
         }
         Set<String> pendingCloses = findPendingCloses(state);
-        List<String> devices = withdrawal.devices().stream()
+        return withdrawal.devices().stream()
                 .filter(id -> {
                     int device = state.getModel().getPoints().findIndex(id);
                     return device != IdIndex.ABSENT
@@ -64,7 +93,6 @@ final class ReleaseDecider {
                             && needsWithdrawal(state, device, pendingCloses);
                 })
                 .toList();
-        return createWithdrawal(null, devices);
     }
 
     private static String formatRestoreRequestId(InterlockState state) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.format.FormatConverter;
@@ -19,6 +21,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,38 @@ class UpgradeEntryTest {
         interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
 
         assertThat(interlock.getState().findOpenSwitch(0).withdrawal() == null).isEqualTo(isReleased);
+    }
+
+    @Test
+    void rejectsTheCloseOfARestoredOrderAtLevel2UntilItsBreakerIsReleased() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        String orderId = createClosingOrder(interlock);
+        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, orderId, false));
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        interlock.connectStations();
+        Request.Command step = AbstractOrderTest.createStep(orderId, "Q0", Action.CLOSE);
+
+        assertThatThrownBy(() -> interlock.submitRequest("alice", step)).hasMessageContaining("the restore");
+
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+        assertThat(((Decision) interlock.submitRequest("alice", step)).reasons())
+                .isEmpty();
+    }
+
+    @Test
+    void withdrawsNothingForARestoreThatALeaderOfFormatLevel2HasLogged() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        createClosingOrder(interlock);
+        interlock.getDecider().decideReport(new EntryContent.Restore(2, "test"));
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        OpenSwitch opening = interlock.getState().findOpenSwitch(0);
+        assertThat(opening).isNotNull();
+        KnownBugs.expectFailure(
+                "operations-5", () -> assertThat(opening.withdrawal()).isNotNull());
     }
 
     @Test
@@ -116,11 +151,12 @@ class UpgradeEntryTest {
         return interlock;
     }
 
-    private static void createClosingOrder(TestInterlock interlock) {
-        interlock.submitRequest(
+    private static String createClosingOrder(TestInterlock interlock) {
+        SwitchingOrder order = (SwitchingOrder) interlock.submitRequest(
                 "alice",
                 new Request.OrderRequest.CreateOrder(
                         null, "Return", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), false, List.of()));
+        return order.id();
     }
 
     private static Decision acknowledgeOpening(TestInterlock interlock) {

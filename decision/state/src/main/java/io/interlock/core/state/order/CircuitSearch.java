@@ -59,7 +59,7 @@ public final class CircuitSearch {
     }
 
     /** Returns a switch that {@code isRestricted}, at an end of a circuit that a close of {@code device} may energize. */
-    OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
+    public OptionalInt findRestrictedEnd(int device, IntPredicate isRestricted) {
         IntPredicate isOther = other -> other != device;
         for (int terminal : getTerminals(device).toArray()) {
             IntSet deadRegion = new IntLinkedOpenHashSet(
