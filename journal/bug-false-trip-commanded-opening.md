@@ -1,9 +1,20 @@
-# false-trip: A commanded IEC 104 opening is sometimes recorded as a trip (open)
+# false-trip, core-151: A commanded IEC 104 opening is recorded as a trip (open)
 
-**Found by** the model-run recorded check, in three cases of two runs with faults.
+**Found by** the model-run recorded check, in three cases of two runs with faults, and by the model-run test of the core without a fault (core-151).
 
-**Symptom.** Each followed a gateway's pause, a reconnection or a lag. The error is on the safe side: it raises `TRIP`, and plans need a release.
+**Symptom.** The error is on the safe side: it raises `TRIP`, and plans need a release.
 
-**Cause.** Not found. A gap that hides whether the opening followed the acceptance must count as a trip, and may explain some.
+**Causes.** A one-off simulation dispatched an opening at offsets of -3 s to 0.4 s to a pause, cut, reset or lag, at nine kinds of RTU. Of the cases that were traced:
 
-**Test.** None, because no case was reduced.
+| Case | Evidence | Test in `MovementCauseSimulationTest` |
+| --- | --- | --- |
+| The gateway or its connection ends before the confirmation is read | None. It is a trip by the specification. | `recordsAnOpeningAsATripIfItsGatewayIsKilledBeforeTheConfirmation` passes |
+| The leader follows the other gateway before the acceptance is reported: after a pause or cut of 0.7 s, or at a station that lags by 1.5 s | The commanding gateway has the proof. `TelemetryFilter.addStandbyCommand` drops it, because it has no order relative to the followed readings. After a pause it arrives later than the movement. | `attributesAnOpeningAtALaggingStationOnlyWithoutAChangeOfGateway` is expected to fail |
+| core-151: both gateways poll, and the commanding one's link is 100 ms slower. No fault is needed. | Its own connection shows the confirmation before the events. But it has adopted the other gateway's event by then, which `MovementEvidence` takes for an earlier movement. | `attributesAnOpeningOnlyIfItsGatewayHasNoSlowerLink` is expected to fail |
+
+**Failed attempt at core-151.** The opening was the command's if the connection was idle, showed no change before the confirmation, and had its own OPEN event within 2 s.
+That attributed 96 of 96 simulated openings. It also credited a real trip to the command, which is recorded as a trip without it: the trip preceded a direct execute by about 1 ms, and the RTU queued its
+event behind the confirmation. With equal links such a trip is credited too, because nothing shows its order. The change was dropped, because a hidden trip is the worse error.
+
+**Rejected for the change of gateway.** The leader could take the proof if no movement was logged since the dispatch. The gateway can retract it, as after a negative termination, and a real
+trip on the followed stream can overtake that retraction.

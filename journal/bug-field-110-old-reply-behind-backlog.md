@@ -17,6 +17,9 @@ repetition that starts over 50 ms after STARTDT. Each case is an expected failur
 - field-110: `replyThatIsRepeatedAfterTheStartBarrierCountsAsFresh` and `onlyTheSecondOldReplyBehindABacklogCountsAsFresh` in `Iec104RepeatedReplyTest`.
 - field-111: `StartBarrierOpeningTest`. At 15 events a second and a round trip of 200 ms, an opening is refused 0.5 s after STARTDT, and dispatched at 3 s.
 
+Sending the opening during the wait was rejected by reading. A confirmation matches a command only by address and state, so a repeated one of the previous connection would count
+as the opening's. The opening also needs the new stream's epoch and clock, which the leader learns only from its first watermark.
+
 **Cost.** One more poll and a pause on such a connection. After a backlog of over 2 s, a slow station is stale for several seconds more (calculated).
 
 **Tests.** `Iec104RepeatedReplyTest.oldReplyBehindABacklogCountsForNoPoll` failed without the fix. `continuousEventsDoNotPreventTheFirstPoll` now allows 7 s instead of 4 s

@@ -141,6 +141,29 @@ class Iec104BacklogTest extends AbstractIec104Test {
                 "known bug 31", () -> assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN));
     }
 
+    /** The first reply after an overflow overtakes a refresh of the old position and the event of the only movement. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void takesOvertakenEventsAfterAnOverflowForABacklogOnlyIfAnEventPrecedesTheReply(boolean hasEarlyEvent) {
+        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
+        signalOverflow();
+        if (hasEarlyEvent) {
+            sendNoise();
+        }
+        runUntil(() -> leader.getSnapshotReports("A").size() == 2);
+        sendTaggedPositions(10_000L, InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
+        runForMs(650);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
+        if (hasEarlyEvent) {
+            assertThat(leader.getPassedPositions("A")).isEmpty();
+        } else {
+            KnownBugs.expectFailure(
+                    "overflow-repeats-trip",
+                    () -> assertThat(leader.getPassedPositions("A")).isEmpty());
+        }
+    }
+
     @Test
     void marksAnEventThatWaitedDuringAPause() {
         gatewayProcess.pause();

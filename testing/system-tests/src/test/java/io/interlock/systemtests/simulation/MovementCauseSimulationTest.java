@@ -1,24 +1,32 @@
 package io.interlock.systemtests.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.recording.FieldEvent;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the recorded causes of a breaker's movements with the field, at each kind of IEC 104 outstation. */
 class MovementCauseSimulationTest {
@@ -61,12 +69,79 @@ class MovementCauseSimulationTest {
         assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
     }
 
-    private void startCluster(OutstationBehavior behavior) {
+    /** The longer lag makes the leader follow the other gateway, while the command's connection confirms the execute. */
+    @ParameterizedTest
+    @CsvSource({"700, false", "1500, true"})
+    void attributesAnOpeningAtALaggingStationOnlyWithoutAChangeOfGateway(int lagMs, boolean changesGateway) {
+        startCluster();
+        dispatchCommand(Action.CLOSE, 8_000);
+        String gateway = getActiveGateway();
+        cluster.impairStation("A", false, lagMs);
+        dispatchCommand(Action.OPEN, 0);
+        boolean hasChangedGateway =
+                cluster.world.runUntil(() -> !gateway.equals(getActiveGateway()), SECONDS.toNanos(3));
+        cluster.runForMs(8_000);
+
+        assertThat(hasChangedGateway).isEqualTo(changesGateway);
+        assertCompletedCommands(changesGateway);
+    }
+
+    /** With the delay, the other gateway's event of the opening reaches the commanding gateway before the confirmation. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150})
+    void attributesAnOpeningOnlyIfItsGatewayHasNoSlowerLink(int delayMs) {
+        startCluster();
+        String gateway = getActiveGateway();
+        cluster.world.setRouteDelay(
+                (from, to) -> from.equals("A") && to.equals(gateway) ? MILLISECONDS.toNanos(delayMs) : 0);
+        cluster.runForMs(3_000);
+        dispatchCommand(Action.CLOSE, 20_000);
+        dispatchCommand(Action.OPEN, 8_000);
+
+        assertThat(getActiveGateway()).isEqualTo(gateway);
+        assertCompletedCommands(delayMs > 0);
+    }
+
+    /** No process has read the confirmation, so a trip beside a lost execute would give the same reports. */
+    @Test
+    void recordsAnOpeningAsATripIfItsGatewayIsKilledBeforeTheConfirmation() {
+        startCluster();
+        dispatchCommand(Action.CLOSE, 8_000);
+        cluster.world.setRouteDelay((from, to) -> from.equals("A") ? MILLISECONDS.toNanos(20) : 0);
+        cluster.fieldEvents.clear();
+        dispatchCommand(Action.OPEN, 0);
+        cluster.group.waitUntil(
+                "the start of the drive",
+                () -> cluster.fieldEvents.stream().anyMatch(FieldEvent.CommandStarted.class::isInstance));
+
+        cluster.getGatewayProcess(getActiveGateway()).kill();
+        cluster.runForMs(8_000);
+
+        assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
+    }
+
+    private void assertCompletedCommands(boolean hasFalseTrip) {
+        assertThat(cluster.log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
+        assertThat(cluster.log.listChanges(Movement.class))
+                .map(Movement::action)
+                .containsExactly(Action.CLOSE, Action.OPEN);
+        if (hasFalseTrip) {
+            KnownBugs.expectFailure("false-trip", () -> assertMovements("CLOSE PERMIT", "OPEN PERMIT"));
+        } else {
+            assertMovements("CLOSE PERMIT", "OPEN PERMIT");
+        }
+    }
+
+    private String getActiveGateway() {
+        return cluster.log.getState().getStationLinks().getFirst().activeGateway();
+    }
+
+    private void startCluster(OutstationBehavior... behaviors) {
         cluster = new SimulatedCluster(
                 1,
                 3,
                 RuleModes.DEFAULTS,
-                Iec104Field.create(Map.of("A", Set.of(behavior)), directory.resolve("points.csv")));
+                Iec104Field.create(Map.of("A", Set.of(behaviors)), directory.resolve("points.csv")));
         cluster.runForMs(5_000);
     }
 
