@@ -146,6 +146,10 @@ The kernel has gained about 700 lines. Only these classes were mutated since, wi
 | --- | --- | --- | --- | --- |
 | `RecentTrips` | 17 | 16 | 0 | Its only tests were in the state module, which the run omits. `RecentTripsTest` is new |
 | `PlainBounds` | 42 | 4 | 0 | `PlainBoundsTest` adds quantifiers, deferred formulas and unknown earthing switches |
+| `Obligation` | 28 | 5 | 0 | `ReadingSelectionTest` adds the trips that count for a dispatched disconnector |
+| `RuleCheck` | 49 | 2 | 1 | One reused a proof that needs a live sensor for the check without sensors. The other only reuses no earlier check |
+| `HoldRule` | 31 | 0 | 0 | |
+| `Category` | 43 | 6 | 6 | The number of a category, `NEVER` as null, and `listAll` |
 | `EnclosureCache` | 55 | 14 | 14 | By reading, they change which islands are stored, or the count of steps |
 
 The new tests found no defect in the unmutated kernel.

@@ -1,0 +1,76 @@
+package io.interlock.core.kernel;
+
+import static io.interlock.core.api.ReasonCode.DISCONNECTOR_IN_TRAVEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.explain.oracle.Scenario;
+import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.logic.Traversal;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.network.RecentTrips;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.oracle.TestCommand;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The readings that a check does not rely on. G -- a -(Q0, open)- b -[D]- c -- load, with the sensor V at b */
+class ReadingSelectionTest {
+    private final Scenario scenario = new Scenario(new TestNetworkBuilder()
+            .addSource("G", "a")
+            .addBreaker("Q0", "a", "b", Position.OPEN)
+            .addDisconnector("D", "b", "c", Position.CLOSED)
+            .addLoad("load", "c")
+            .addSensor("V", "b")
+            .buildDefinition());
+    private final GridModel model = scenario.getModel();
+    private final TopologyState state = scenario.getState();
+    private final int breaker = model.getPoints().requireIndex("Q0");
+
+    @ParameterizedTest
+    @CsvSource({
+        "DISCONNECTOR_UNDER_LOAD, true, DISPATCHED, true",
+        "DISCONNECTOR_CHARGING, true, DISPATCHED, true",
+        "DISCONNECTOR_UNDER_LOAD, false, DISPATCHED, false",
+        "DISCONNECTOR_UNDER_LOAD, true, ISSUED, false",
+        "ENERGIZE_EARTHED, true, DISPATCHED, false"
+    })
+    void takesATrippedBreakerAsUnknownOnlyForTheDutyOfADispatchedDisconnector(
+            ReasonCode rule, boolean isRetained, Phase phase, boolean expected) {
+        scenario.addPermit(TestCommand.openDevice("D"), Phase.DISPATCHED);
+        state.getRecentTrips().addTrip(new RecentTrips.Trip(breaker, scenario.getVersion() + 1));
+        Command command = Scenario.toCommand(TestCommand.openDevice("D"), model);
+        var permit = new OutstandingCommand("P", "alice", command, phase, scenario.getVersion(), 0);
+        SwitchMovement movement = SwitchMovement.of(model, command);
+        Category category = new Category(rule, false, isRetained, false, phase, movement.kind(), false);
+
+        Facts selected = new Obligation(permit, movement, category, 0).selectReadings(new Facts(state));
+
+        assertThat(selected.hasAnyFlag(breaker, Status.UNKNOWN)).isEqualTo(expected);
+    }
+
+    @Test
+    void doesNotReuseAProofThatNeedsALiveSensorForTheCheckWithoutSensors() {
+        scenario.setReading("D", Reading.INTERMEDIATE).setReading("V", Reading.LIVE);
+        ClaimChecker checker = new ClaimChecker(
+                new ProofSearch(state.getWorkspace(), Integer.MAX_VALUE), new Traversal(model, new WorkMeter()));
+        RuleCheck check = new RuleCheck(
+                SwitchMovement.of(model, new Command(breaker, Action.CLOSE, false)), new Facts(state), checker);
+        check.findViolations(scenario.getModes(), false, null);
+
+        assertThat(check.supports()).containsKey(DISCONNECTOR_IN_TRAVEL);
+        assertThat(check.passesWithoutSensors(DISCONNECTOR_IN_TRAVEL)).isFalse();
+    }
+}
