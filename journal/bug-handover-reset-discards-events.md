@@ -8,3 +8,4 @@
 - **Cost:** None known.
 - **Test:** `EventSurvivalTest.successorKeepsTheEventsIfItsConnectionResetsBeforeTheReplacedGatewayReports` failed without the fix. In the sweep, 16 of 1,072 runs lost the events,
   all with one gateway cut off. None of those 268 runs did afterwards.
+- **Rerun:** On a real cluster with a paused gateway, the SCADA got 0 of 10 events before the fix and 10 after it, in one run each. The control without a reset held both times.
