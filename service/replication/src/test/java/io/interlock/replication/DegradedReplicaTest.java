@@ -477,6 +477,23 @@ class DegradedReplicaTest {
         cluster.waitUntil(cluster.startReplica("r1")::isClean);
     }
 
+    /** The old hosts dial simultaneously, and the offset shifts their dials against those of the leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 40, 60, 80})
+    void connectsAnEmptyReplicaToALeaderWithSeveralEmptyOldHosts(int dialOffsetMs) {
+        replaceHost("r3");
+        cluster.runForMs(500);
+        cluster.awaitSuccess(leader.log.transferLeadershipTo("r3"));
+        cluster.runForMs(500 + dialOffsetMs);
+        for (String address : List.of("r3:7000", "r3:7002", "r3:7003")) {
+            startHost(address, address, new SimulatedStorage(1));
+        }
+        cluster.crashReplica("r1");
+        cluster.getDisk("r1").replaceFiles(Map.of());
+
+        cluster.waitUntil(cluster.startReplica("r1")::isClean);
+    }
+
     @Test
     void admitsANewDiskAfterTheWholeClusterHasChangedHosts() {
         moveAllHosts();

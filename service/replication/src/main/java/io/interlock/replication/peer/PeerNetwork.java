@@ -226,10 +226,12 @@ public final class PeerNetwork {
 
     /**
      * An empty replica has no configuration, and its seed addresses may name a replaced host. An election may need its
-     * session with the successor, so two disks of one id alternate until one of them has a leader.
+     * session with the successor, so two disks of one id alternate until one of them has a leader. Another empty disk gets
+     * no turn, because it cannot be elected. A hello of 3.1.0, which has no address, does not tell whether its disk is empty.
      */
     private boolean isRotationDue(Peer previous, PeerFrame.Hello hello) {
         return lastPosition.get().index() == 0
+                && (hello.lastPosition().index() > 0 || hello.address().isEmpty())
                 && hello.diskId() != previous.getMemberId().diskId()
                 && !previous.getState().isLeader()
                 && !previous.getState().hasLeader()
