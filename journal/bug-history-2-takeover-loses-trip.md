@@ -7,7 +7,7 @@ left no movement or alarm, and an order continued.
 
 **Fix.** `StreamMerger` reads both streams. Positions alternate, so a count identifies each movement of a switch (`MovementSequence`); a
 gateway matches a known movement until its watermark is about 2 s past it. What the followed stream skipped is logged as passed positions,
-never as readings. Releases end unless the new stream was contiguous since the last logged watermark.
+never as readings. Releases end at every takeover ([field-150](bug-field-150-release-survives-takeover.md)).
 
 The first version lost trips at the failover of a single active connection, because it let every earlier movement explain the station's
 backlog. Deciding that by the freshness of the followed stream also failed, for a paused gateway. It now depends on when the gateway last

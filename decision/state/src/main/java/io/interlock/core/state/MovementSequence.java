@@ -44,6 +44,9 @@ final class MovementSequence {
         /** The progress of the station's backlog through the movements from before {@link #restartMs}. */
         long repeatedCount;
 
+        /** The most movements that the backlog can repeat. It excludes those that the backlog itself adds at {@link #restartMs}. */
+        long repeatableCount;
+
         long restartMs = Long.MIN_VALUE;
 
         /** The cursor that an earlier leader logged. With it, {@link #reportedCount} can be negative. */
@@ -135,6 +138,7 @@ final class MovementSequence {
         if (cursor.restartMs != stream.getRestartMs()) {
             cursor.restartMs = stream.getRestartMs();
             cursor.repeatedCount = countMovementsBefore(stream.getBacklogStartMs());
+            cursor.repeatableCount = countMovementsBefore(cursor.restartMs + 1);
         }
         if (matchRepetition(cursor, position)) {
             return false;
@@ -205,7 +209,7 @@ final class MovementSequence {
 
     /** Returns false if the backlog has already repeated every movement from before the restart. */
     private boolean matchRepetition(Cursor cursor, Position position) {
-        if (cursor.repeatedCount >= countMovementsBefore(cursor.restartMs + 1)) {
+        if (cursor.repeatedCount >= cursor.repeatableCount) {
             return false;
         }
         cursor.repeatedCount += getPosition(cursor.repeatedCount) == position ? 0 : 1;

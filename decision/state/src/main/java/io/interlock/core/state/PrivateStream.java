@@ -16,7 +16,6 @@ final class PrivateStream {
 
     private final String gateway;
     private final StationStream previousTermStream;
-    private final long termStartMs;
     private final boolean wasLinkedAtTermStart;
 
     /** The watermarks after {@link #completeUntilMs}, in strictly increasing order. */
@@ -26,17 +25,15 @@ final class PrivateStream {
     private long sequence;
     private long watermarkMs = Long.MIN_VALUE;
     private long completeUntilMs = Long.MIN_VALUE;
-    private long contiguousSinceMs = Long.MAX_VALUE;
     private long backlogStartMs = Long.MIN_VALUE;
     private long restartMs = Long.MIN_VALUE;
-    private long discardedCloseMs = Long.MIN_VALUE;
     private long lastLinkedMs;
     private boolean isRestarting;
+    private boolean hasDiscardedClose;
 
     PrivateStream(String gateway, StationStream previousTermStream, long termStartMs, boolean wasLinkedAtTermStart) {
         this.gateway = gateway;
         this.previousTermStream = previousTermStream;
-        this.termStartMs = termStartMs;
         this.wasLinkedAtTermStart = wasLinkedAtTermStart;
         lastLinkedMs = wasLinkedAtTermStart ? termStartMs : Long.MIN_VALUE;
     }
@@ -53,7 +50,6 @@ final class PrivateStream {
         }
         epoch = report.epoch();
         sequence = report.fromSequence();
-        contiguousSinceMs = Long.MAX_VALUE;
         if (report.snapshot() != null) {
             isRestarting = true;
             restartMs = logTimeMs;
@@ -93,7 +89,6 @@ final class PrivateStream {
             return;
         }
         watermarkMs = reportWatermarkMs;
-        contiguousSinceMs = Math.min(contiguousSinceMs, Math.max(watermarkMs, termStartMs));
         recentWatermarksMs.enqueue(watermarkMs);
         long limitMs = isRestarting ? watermarkMs : watermarkMs - MAX_EVENT_LAG_MS;
         while (!recentWatermarksMs.isEmpty() && recentWatermarksMs.firstLong() <= limitMs) {
@@ -130,26 +125,21 @@ final class PrivateStream {
         return completeUntilMs;
     }
 
-    /** Returns the time from which this leader has read every change of the stream, or {@link Long#MAX_VALUE}. */
-    long getContiguousSinceMs() {
-        return contiguousSinceMs;
-    }
-
     /** Returns true if this leader has read a snapshot after a gap. */
     boolean hasRestarted() {
         return restartMs != Long.MIN_VALUE;
     }
 
     /** Records that a close of a released switch was taken for a repetition, although it may be a new movement. */
-    void markCloseDiscarded(long logTimeMs) {
-        discardedCloseMs = logTimeMs;
+    void markCloseDiscarded() {
+        hasDiscardedClose = true;
     }
 
-    /** Returns the time of the last {@link #markCloseDiscarded} since the previous call, or {@link Long#MIN_VALUE}. */
-    long takeDiscardedCloseMs() {
-        long timeMs = discardedCloseMs;
-        discardedCloseMs = Long.MIN_VALUE;
-        return timeMs;
+    /** Returns true if {@link #markCloseDiscarded} was called since the previous call. */
+    boolean takeDiscardedClose() {
+        boolean wasDiscarded = hasDiscardedClose;
+        hasDiscardedClose = false;
+        return wasDiscarded;
     }
 
     /** Returns when the snapshot after the last gap arrived. */

@@ -99,7 +99,7 @@ final class StreamMerger {
                 } else if (!isUnlogged
                         && change.backlogPosition() == Position.CLOSED
                         && station.isReleased(change.point())) {
-                    stream.markCloseDiscarded(logTimeMs);
+                    stream.markCloseDiscarded();
                 }
                 addPosition(stream, change.point(), change.value().findPosition(), false, logTimeMs);
                 if (passed != null || change.value().findPosition() != null) {
@@ -140,11 +140,9 @@ final class StreamMerger {
         }
     }
 
-    /** Returns true, once, if a release may have outlived a close that {@code gateway} reported and no logged watermark disproves. */
+    /** Returns true, once, if a release may have outlived a close that {@code gateway} reported. */
     boolean takeDiscardedClose(String gateway) {
-        long discardedMs = getStream(gateway).takeDiscardedCloseMs();
-        Watermark applied = station.getAppliedStream().watermark();
-        return discardedMs != Long.MIN_VALUE && (applied == null || applied.logTimeMs() <= discardedMs);
+        return getStream(gateway).takeDiscardedClose();
     }
 
     List<String> listUnloggedDevices() {
@@ -152,12 +150,6 @@ final class StreamMerger {
                 .filter(entry -> entry.getValue().hasCertainUnloggedMovement())
                 .map(Map.Entry::getKey)
                 .toList();
-    }
-
-    /** Returns true if {@code gateway} has reported every change since the last logged watermark. */
-    boolean coversGap(String gateway) {
-        Watermark applied = station.getAppliedStream().watermark();
-        return applied != null && getStream(gateway).getContiguousSinceMs() <= applied.logTimeMs();
     }
 
     /**

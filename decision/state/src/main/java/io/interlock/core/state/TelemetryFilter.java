@@ -169,14 +169,15 @@ final class TelemetryFilter {
         boolean mayConfirm = hasGap && evidence.hasReportedSinceWatermark(gateway);
         StationReport accepted = acceptReport(station, stream, merger.addReport(gateway, report, logTimeMs));
         if (accepted != null) {
-            if (merger.takeDiscardedClose(gateway) || (hasGap && !merger.coversGap(gateway))) {
+            // A station may send an event to one connection only, so even a contiguous standby stream can lack it.
+            if (merger.takeDiscardedClose(gateway) || hasGap) {
                 stationsWithGap.add(report.station());
             }
             merger.markLogged(gateway, accepted, hasGap, logTimeMs);
             updatedMergers.add(merger);
         } else {
             progress.addUnloggedReport(gateway, report);
-            if (mayConfirm && addInterimReport(station, stream, report) && merger.takeDiscardedClose(gateway)) {
+            if (mayConfirm && addInterimReport(station, stream, report)) {
                 stationsWithGap.add(report.station());
             }
         }

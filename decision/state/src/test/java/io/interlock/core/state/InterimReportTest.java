@@ -60,11 +60,11 @@ class InterimReportTest extends AbstractOrderTest {
     }
 
     @Test
-    void keepsTheReleaseAndTheOrderIfTheBreakerReturnsWithoutClosing() {
+    void endsTheReleaseEvenIfTheBreakerReturnsWithoutClosing() {
+        assertThat(interlock.getState().findOpenSwitch(0).releasedBy()).isNull();
         finishTakeover(PointValue.OPEN);
 
-        assertThat(interlock.getState().findOpenSwitch(0).releasedBy()).isEqualTo("alice");
-        assertThat(getOrder(orderId).stopReason()).isNull();
+        assertThat(interlock.getState().findOpenSwitch(0).isUnreleasedTrip()).isTrue();
         assertThat(getOrder(orderId).completedStepCount()).isZero();
     }
 

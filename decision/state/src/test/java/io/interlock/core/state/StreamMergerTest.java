@@ -79,6 +79,11 @@ class StreamMergerTest {
             return this;
         }
 
+        Gateway addBacklogPosition(Position position) {
+            changes.add(new PointChange(++sequence, "B1", PointValue.UNCONFIRMED, null, position));
+            return this;
+        }
+
         void sendChanges() {
             sendReport(null);
         }
@@ -257,19 +262,43 @@ class StreamMergerTest {
         assertThat(listMovements()).hasSize(4);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "3, 0", "3, 1"})
+    void recordsEachTripOfABacklogThatArrivesWithTheSnapshotOnce(int tripCount, int repeatedTripCount) {
+        for (int count = 0; count < repeatedTripCount; count++) {
+            first.addReclosedTrip(false).sendChanges();
+            second.addReclosedTrip(false).sendChanges();
+        }
+        for (Gateway gateway : List.of(first, second)) {
+            for (int count = 0; count < tripCount; count++) {
+                gateway.addBacklogPosition(Position.OPEN);
+                if (count < tripCount - 1) {
+                    gateway.addBacklogPosition(Position.CLOSED);
+                }
+            }
+            gateway.addMovement(PointValue.CLOSED).restartStream();
+        }
+        pollStation(5_000, first, second);
+
+        assertThat(listMovements()).hasSize(2 * tripCount);
+        assertThat(interlock.getReading("B1")).isEqualTo(Reading.CLOSED);
+    }
+
+    /** The station may have sent a reclose and a second trip to the failed gateway only. */
     @Test
-    void keepsAReleaseAtATakeoverOnlyIfTheStandbyHadNoGap() {
+    void endsAReleaseAtATakeoverAlthoughTheStandbyHadNoGap() {
         first.addMovement(PointValue.OPEN).sendChanges();
         second.addMovement(PointValue.OPEN).sendChanges();
-        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("B1"), false, null, "patrolled"));
-        second.takeOver();
-        assertThat(interlock.getState().findOpenSwitch(getBreakerIndex()).releasedBy())
-                .isEqualTo("alice");
+        releaseBreaker();
+        pollStation(3_000, first, second);
+        assertThat(hasUnreleasedTrip()).isFalse();
 
-        first.restartStream();
-        first.takeOver();
-        assertThat(interlock.getState().findOpenSwitch(getBreakerIndex()).isUnreleasedTrip())
-                .isTrue();
+        second.takeOver();
+        assertThat(hasUnreleasedTrip()).isTrue();
+
+        releaseBreaker();
+        pollStation(3_000, first, second);
+        assertThat(hasUnreleasedTrip()).isFalse();
     }
 
     @Test
@@ -297,7 +326,7 @@ class StreamMergerTest {
         if (reporter.equals("standby")) {
             pollStation(3_000, first, second);
         }
-        if (!reporter.equals("followed")) {
+        if (reporter.equals("standbyBeforeTakeover")) {
             second.takeOver();
         }
         assertThat(listMovements()).containsExactly(Action.OPEN);
@@ -389,6 +418,29 @@ class StreamMergerTest {
             KnownBugs.expectFailure("history-2", () -> assertThat(movements).hasSize(2));
         } else {
             assertThat(movements).hasSize(2);
+        }
+    }
+
+    /** With a single active connection, the backlog of g2 starts after the events that g1 has acknowledged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsTripsThatAnIsolatedGatewayAndTheBacklogOfItsSuccessorShare(boolean isFirstTripAcknowledged) {
+        first.addMovement(PointValue.OPEN);
+        interlock.startTerm(25_000, 25_000);
+        followed = second;
+        if (!isFirstTripAcknowledged) {
+            second.addBacklogPosition(Position.OPEN);
+        }
+        second.addBacklogPosition(Position.CLOSED).addReclosedTrip(true).restartStream();
+        first.sendChanges();
+        pollStation(5_000, second);
+
+        List<Action> movements = listMovements();
+        assertThat(movements).startsWith(Action.OPEN, Action.CLOSE);
+        if (isFirstTripAcknowledged) {
+            KnownBugs.expectFailure("field-154", () -> assertThat(movements).hasSize(4));
+        } else {
+            assertThat(movements).hasSize(4);
         }
     }
 

@@ -90,7 +90,7 @@ public sealed interface EntryContent {
      * The part of a gateway's batch that is new and valid.
      *
      * @param activatedStations the IEC 104 stations whose active gateway it becomes
-     * @param stationsWithGap the stations of which both gateways may have missed changes, so that their releases end
+     * @param stationsWithGap the stations whose logged stream may lack changes, so that their releases end
      * @param standbyCommands the results of commands whose IEC 104 connection the leader no longer follows
      * @param movementCursors each replaces the one of the same device and gateway
      * @param skippedRanges each replaces that of its station
