@@ -12,7 +12,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.telemetry.ObjectEvent;
-import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
@@ -171,14 +170,19 @@ class Iec104PollTest extends AbstractIec104Test {
     }
 
     @ParameterizedTest
-    @CsvSource({"0,UNCONFIRMED", "6000,OPEN"})
-    void discardsItsOwnEventOnlyIfAnotherGatewaysAlarmCanHaveBeenCleared(long delayMs, PointValue expected) {
+    @CsvSource({"0,false", "6000,false", "20000,false", "0,true"})
+    void keepsItsOwnEventIfAnotherGatewayWithdrawsIt(long delayMs, boolean reconnects) {
         contradictReplies();
+        if (reconnects) {
+            station.sendFrame(new byte[] {0x33, 0, 0, 0});
+            runForMs(5000);
+            assertThat(station.connectionCount).isEqualTo(2);
+        }
         relayEvents(CLOSING_EVENT);
         runForMs(delayMs);
         relayEvents();
 
-        assertThat(leader.getValues("A.Q0")).endsWith(expected);
+        assertThat(leader.getValues("A.Q0")).containsOnlyOnce(OPEN).endsWith(UNCONFIRMED);
     }
 
     private void relayEvents(ObjectEvent... events) {

@@ -99,6 +99,10 @@ final class StationMonitor {
                 message -> loop.execute(() -> recentCommands.applyMessage(message, loop.getMonotonicTimeNs())));
         reporter.addEventListener(station.getId(), received -> loop.execute(() -> adoptEvents(received)));
         reporter.addAnnouncementListener(station.getId(), changes -> loop.execute(() -> adoptAnnouncedEvents(changes)));
+        alarms.setClearingListener(
+                AlarmCode.REPLY_CONTRADICTS_EVENT,
+                station.getId(),
+                points -> loop.execute(() -> discardContradictedEvents(points, EARLIEST_ALARM_DELAY_NS)));
     }
 
     ConfiguredStation getStation() {
@@ -271,7 +275,10 @@ final class StationMonitor {
             Integer value = values.get(event);
             boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
             // For a single active connection the leader orders the reports, so only its replay can lack an event.
-            boolean mayBeUnknownToLeader = isOnlyReceiver ? received.isReplay() && !event.isAdopted() : !wasReported;
+            // Otherwise a withdrawal proves nothing: a resumed gateway reports from the old messages that it reads.
+            boolean mayBeUnknownToLeader = isOnlyReceiver
+                    ? received.isReplay() && !event.isAdopted()
+                    : !wasReported || (value == null && !event.isAdopted());
             boolean hasOwnEvent = (event.isChange() && mayBeUnknownToLeader)
                     || mayHaveNewerEvent(
                             event, value, isOnlyReceiver || received.isReplay() || delayedValues.containsKey(event));
@@ -282,11 +289,6 @@ final class StationMonitor {
                 if (readings != null && value != null) {
                     readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());
                 }
-            } else if (value == null
-                    && wasReported
-                    && event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= EARLIEST_ALARM_DELAY_NS) {
-                // Operators may have cleared the other gateway's alarm before this one raised its own.
-                event.discardEvent();
             }
         }
         updateAlarm();
@@ -368,8 +370,14 @@ final class StationMonitor {
 
     private void discardClearedEvents(List<String> points) {
         alarmPoints = List.of();
+        discardContradictedEvents(points, ALARM_DELAY_NS);
+    }
+
+    /** An event that replies have contradicted for less than {@code minDurationNs} is later than the cleared alarm. */
+    private void discardContradictedEvents(List<String> points, long minDurationNs) {
         events.forEach((key, event) -> {
-            if (points.contains(key.point()) && isAlarmDue(event)) {
+            if (points.contains(key.point())
+                    && event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= minDurationNs) {
                 event.discardEvent();
             }
         });

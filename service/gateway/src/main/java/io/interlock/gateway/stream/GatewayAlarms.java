@@ -10,11 +10,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The alarm conditions that drivers see, which the uplink reports to the leader. Thread-safe. */
 public final class GatewayAlarms {
     private final Map<Key, Registration> registrations = new LinkedHashMap<>();
+    private final Map<Key, Consumer<List<String>>> clearingListeners = new ConcurrentHashMap<>();
     private boolean isReportDue;
     private long lastReportId;
 
@@ -43,6 +46,11 @@ public final class GatewayAlarms {
         }
     }
 
+    /** {@code listener} gets the points of each alarm that operators clear, whichever gateway raised it, on the uplink's event loop. */
+    public void setClearingListener(AlarmCode code, String station, Consumer<List<String>> listener) {
+        clearingListeners.put(new Key(code, station), listener);
+    }
+
     public synchronized void requestReport() {
         isReportDue = true;
     }
@@ -62,6 +70,11 @@ public final class GatewayAlarms {
     /** Takes the leader's list. A condition whose alarm was in an earlier list, and is not in this one, was cleared. */
     public void applyActiveAlarms(ReplicaToGateway.ActiveAlarms active) {
         removeClearedConditions(active).forEach(cleared -> cleared.onCleared().run());
+        active.alarms().stream()
+                .filter(alarm -> alarm.state() == Alarm.State.CLEARED)
+                .forEach(alarm -> clearingListeners
+                        .getOrDefault(new Key(alarm.code(), alarm.station()), points -> {})
+                        .accept(alarm.points()));
     }
 
     private synchronized List<Registration> removeClearedConditions(ReplicaToGateway.ActiveAlarms active) {
@@ -70,7 +83,9 @@ public final class GatewayAlarms {
             return List.of();
         }
         Map<Key, Alarm> alarmByKey = new HashMap<>();
-        active.alarms().forEach(alarm -> alarmByKey.put(new Key(alarm.code(), alarm.station()), alarm));
+        active.alarms().stream()
+                .filter(alarm -> alarm.state() != Alarm.State.CLEARED)
+                .forEach(alarm -> alarmByKey.put(new Key(alarm.code(), alarm.station()), alarm));
         List<Registration> cleared = new ArrayList<>();
         new LinkedHashMap<>(registrations).forEach((key, value) -> {
             Alarm alarm = alarmByKey.get(key);

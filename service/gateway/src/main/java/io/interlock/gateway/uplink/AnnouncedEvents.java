@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The unconfirmed events of the other gateways, as they announced them while this one had no leader. */
+/** The unconfirmed events of the other gateways, as they announced them while they or this one had no leader. */
 final class AnnouncedEvents {
     private final Map<String, Entry> entriesByStation = new TreeMap<>();
 
@@ -41,6 +41,11 @@ final class AnnouncedEvents {
 
     void removeStation(String station) {
         entriesByStation.remove(station);
+    }
+
+    /** Makes all events of the next applied announcement of {@code instanceId} count as added. */
+    void removeInstance(long instanceId) {
+        entriesByStation.values().removeIf(entry -> entry.instanceId() == instanceId);
     }
 
     private static List<ObjectEvent> subtractEvents(List<ObjectEvent> events, List<ObjectEvent> excludedEvents) {

@@ -28,9 +28,10 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final Map<String, Consumer<EventChanges>> announcementListenersByStation = new ConcurrentHashMap<>();
     private final Map<String, List<ObjectEvent>> undatedEventsByStation = new TreeMap<>();
     private final AnnouncedEvents announcedEvents = new AnnouncedEvents();
+    private final AnnouncementContinuity continuity = new AnnouncementContinuity();
     private boolean isProblemReportScheduled;
 
-    /** How the unconfirmed events of another gateway have changed while there is no leader. */
+    /** How the unconfirmed events of another gateway have changed while it or this one has no leader. */
     public record EventChanges(List<ObjectEvent> addedEvents, List<ObjectEvent> removedEvents) {}
 
     private record StationEvents(
@@ -40,14 +41,8 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         this.leader = leader;
         peers.setEventSupplier(this::getEventsByStation);
         peers.addListener((gateway, message) -> {
-            // A leader orders the reports, which a gateway that resumes from a pause may have outdated.
-            if (message instanceof GatewayToGateway.Announcement announcement && leader.isLeaderless()) {
-
-                announcedEvents
-                        .applyAnnouncement(announcement)
-                        .forEach((station, changes) -> announcementListenersByStation
-                                .getOrDefault(station, ignored -> {})
-                                .accept(changes));
+            if (message instanceof GatewayToGateway.Announcement announcement) {
+                receiveAnnouncement(gateway, announcement);
             }
         });
     }
@@ -117,6 +112,22 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
             eventListenersByStation
                     .getOrDefault(unconfirmed.station(), events -> {})
                     .accept(unconfirmed);
+        }
+    }
+
+    /** If both gateways have a leader, it orders their reports instead. */
+    private void receiveAnnouncement(String gateway, GatewayToGateway.Announcement announcement) {
+        // A gateway that has just resumed from a pause is leaderless too, and has not read its later events yet.
+        boolean isContinuous =
+                continuity.recordAnnouncement(gateway, leader.getLoop().getMonotonicTimeNs());
+        if (leader.isLeaderless() || (announcement.isLeaderless() && isContinuous)) {
+            announcedEvents
+                    .applyAnnouncement(announcement)
+                    .forEach((station, changes) -> announcementListenersByStation
+                            .getOrDefault(station, ignored -> {})
+                            .accept(changes));
+        } else if (!announcement.isLeaderless()) {
+            announcedEvents.removeInstance(announcement.instanceId());
         }
     }
 

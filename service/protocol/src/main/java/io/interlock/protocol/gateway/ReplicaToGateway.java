@@ -126,9 +126,14 @@ public sealed interface ReplicaToGateway {
         }
     }
 
-    /** The committed alarms that this gateway raised. It answers an {@link GatewayToReplica.AlarmReport}, and follows a clearing. */
+    /**
+     * The committed alarms that this gateway raised. It answers an {@link GatewayToReplica.AlarmReport}, and follows a clearing.
+     * From {@link #CLEARED_ALARM_LEVEL}, every gateway gets it after a clearing, and {@code alarms} then ends with the cleared one.
+     */
     @SinceLevel(2)
-    record ActiveAlarms(long reportId, List<Alarm> alarms) implements ReplicaToGateway {}
+    record ActiveAlarms(long reportId, List<Alarm> alarms) implements ReplicaToGateway {
+        public static final int CLEARED_ALARM_LEVEL = 4;
+    }
 
     /** The points that a station may report. They are sorted, because a gateway restarts a stream whose entry differs. */
     record StationPoints(String station, List<String> switches, List<SensorThreshold> sensors) {

@@ -190,9 +190,12 @@ public final class GatewayEndpoint {
         if (effects.receipt() != null
                 && effects.receipt().reply() instanceof Alarm alarm
                 && alarm.state() == Alarm.State.CLEARED) {
+            // A gateway that has not raised the alarm yet may have its condition too.
+            boolean isBroadcast = alarm.code().isReportedByGateway()
+                    && getFormatLevel() >= ReplicaToGateway.ActiveAlarms.CLEARED_ALARM_LEVEL;
             sessionByGateway.values().stream()
-                    .filter(session -> GatewayAlarmReports.isRaisedBy(alarm, session.getGatewayId()))
-                    .forEach(this::sendActiveAlarms);
+                    .filter(session -> isBroadcast || GatewayAlarmReports.isRaisedBy(alarm, session.getGatewayId()))
+                    .forEach(session -> sendActiveAlarms(session, isBroadcast ? List.of(alarm) : List.of()));
         }
     }
 
@@ -322,7 +325,7 @@ public final class GatewayEndpoint {
         }
         sequencer.runAfterCommit(() -> {
             session.setAlarmReportId(report.reportId());
-            sendActiveAlarms(session);
+            sendActiveAlarms(session, List.of());
         });
     }
 
@@ -336,12 +339,14 @@ public final class GatewayEndpoint {
         }
     }
 
-    private void sendActiveAlarms(GatewaySession session) {
+    private void sendActiveAlarms(GatewaySession session, List<Alarm> clearedAlarms) {
         long reportId = session.getAlarmReportId();
-        context.committed()
-                .execute(() -> session.sendMessage(new ReplicaToGateway.ActiveAlarms(
-                        reportId,
-                        GatewayAlarmReports.listAlarms(context.committed().getState(), session.getGatewayId()))));
+        context.committed().execute(() -> {
+            List<Alarm> alarms = new ArrayList<>(
+                    GatewayAlarmReports.listAlarms(context.committed().getState(), session.getGatewayId()));
+            alarms.addAll(clearedAlarms);
+            session.sendMessage(new ReplicaToGateway.ActiveAlarms(reportId, alarms));
+        });
     }
 
     private void reportProblems(GatewaySession session, List<String> problems) {

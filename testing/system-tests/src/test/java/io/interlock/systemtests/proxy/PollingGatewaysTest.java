@@ -1,0 +1,124 @@
+package io.interlock.systemtests.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both gateways poll an outstation whose replies may contradict its events. */
+class PollingGatewaysTest extends AbstractOutstationTest {
+    private static final String EARTH_CLOSED = "0301 0300 0500 030000 02";
+
+    private String followed = "";
+    private String standby = "";
+
+    @BeforeEach
+    void startPollingGateways() throws IOException {
+        outstation.evictsConnections = false;
+        startGateways("'singleActiveConnection': false");
+        runForMs(3_000);
+        followed = getLink().activeGateway();
+        standby = getStandbyGateway();
+        outstation.active = outstation.findSession(followed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5_000})
+    void adoptsTheEventOfAGatewayThatIsCutOffFromTheReplicas(long eventDelayMs) {
+        partitionFromReplicas(standby);
+        runForMs(eventDelayMs);
+
+        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        runForMs(1_500);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+        world.healWithBackoff();
+        for (int step = 0; step < 500; step++) {
+            runForMs(10);
+            assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+        }
+    }
+
+    @Test
+    void replacesTheAnnouncedEventOfASwitchThatHasMovedBack() {
+        partitionFromReplicas(standby);
+        runForMs(5_000);
+        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        runForMs(2_000);
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+
+        outstation.findSession(standby).sendAsdu("0301 0300 0500 030000 01");
+        // The outstation's window is full until t2 forces the acknowledgement of the first event.
+        runForMs(10_000);
+        assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
+        world.healWithBackoff();
+        runForMs(40_000);
+
+        assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
+        assertThat(findAlarm()).isNull();
+    }
+
+    /** A resumed gateway has no leader until it has read its connections, and announces its events from before the pause. */
+    @Test
+    void ignoresTheFirstAnnouncementsOfAResumedGateway() {
+        SingleMasterOutstation.Session session = outstation.findSession(standby);
+        session.sendAsdu("0301 0300 0500 010000 00");
+        outstation.active.sendAsdu("0301 0300 0500 010000 00");
+        runForMs(100);
+        gateways.get(standby).pause();
+        session.sendAsdu("0301 0300 0500 010000 02");
+        outstation.setPosition(1, "02");
+        runForMs(20_000);
+
+        gateways.get(standby).resume();
+
+        for (int step = 0; step < 500; step++) {
+            runForMs(10);
+            assertThat(getState().getPointStatus("SPARE").reading()).isEqualTo(Reading.CLOSED);
+        }
+    }
+
+    @Test
+    void clearingDiscardsTheEventOfAGatewayThatHasNotRaisedTheAlarmYet() {
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        // The standby's first contradicting reply follows that of the other gateway by 1.2 s.
+        SingleMasterOutstation.Session session = outstation.findSession(standby);
+        gateways.get(standby).pause();
+        session.sendAsdu(EARTH_CLOSED);
+        runForMs(1_200);
+        gateways.get(standby).resume();
+        runForMs(8_000);
+        group.waitUntil("the alarm", () -> findAlarm() != null);
+        Alarm alarm = findAlarm();
+        assertThat(alarm.elements()).containsExactly(followed);
+
+        submitRequest("alice", new Request.ClearAlarm("first", alarm.id(), "the event was wrong", null));
+        submitRequest("bob", new Request.ClearAlarm("second", alarm.id(), "confirmed", null));
+        runForMs(15_000);
+
+        assertThat(findAlarm()).isNull();
+        assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
+    }
+
+    private void partitionFromReplicas(String gateway) {
+        group.getReplicas().forEach(replica -> world.partition(gateway, replica.getId()));
+    }
+
+    private Reading getEarthReading() {
+        return getState().getPointStatus("EARTH").reading();
+    }
+
+    private @Nullable Alarm findAlarm() {
+        return getState().findAlarm(AlarmCode.REPLY_CONTRADICTS_EVENT, "A");
+    }
+}
