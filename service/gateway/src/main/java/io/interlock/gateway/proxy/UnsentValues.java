@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * of a cyclic report whenever they send the value, so polls can suppress those reports entirely.
  *
  * <p>A reply can overtake an event, or come from a cache. A value is therefore relayed only if it has changed between two
- * replies, and is still unsent at the next one. A status that a recent event has already shown waits
+ * replies, and is still unsent at the next one. A status that one event has shown and a later one has replaced waits
  * until a cache would have caught up.
  */
 final class UnsentValues {
@@ -31,8 +31,24 @@ final class UnsentValues {
         long replyValue = NO_VALUE;
         boolean isPending;
 
-        /** The latest event with each value. After an inherited event, {@link #NO_VALUE} stands for all earlier ones. */
+        long latestEventValue = NO_VALUE;
+
+        /**
+         * Each earlier event value, with the time of the event that replaced it. After an inherited event,
+         * {@link #NO_VALUE} stands for all earlier ones.
+         */
         List<RecentEvent> recentEvents = List.of();
+
+        /** A cache returns a value until its lag has passed since the replacement, however old that value was. */
+        void recordEvent(long value, boolean isInherited, long nowNs) {
+            if (latestEventValue != NO_VALUE) {
+                addRecentEvent(latestEventValue, nowNs);
+            }
+            if (isInherited) {
+                addRecentEvent(NO_VALUE, nowNs);
+            }
+            latestEventValue = value;
+        }
 
         void addRecentEvent(long value, long nowNs) {
             recentEvents = Stream.concat(
@@ -44,8 +60,9 @@ final class UnsentValues {
 
         boolean mayBeCached(long value, long nowNs) {
             return recentEvents.stream()
-                    .anyMatch(event -> (event.value() == value || event.value() == NO_VALUE)
-                            && nowNs - event.timeNs() < MAX_CACHE_LAG_NS);
+                    .anyMatch(event ->
+                            (event.value() == NO_VALUE || (event.value() == value && value != latestEventValue))
+                                    && nowNs - event.timeNs() < MAX_CACHE_LAG_NS);
         }
     }
 
@@ -63,7 +80,7 @@ final class UnsentValues {
             entry.replyValue = isEvent && !sent.isInherited() ? entry.replyValue : entry.sentValue;
             entry.isPending = false;
             if (isEvent && !values.isMeasurement()) {
-                entry.addRecentEvent(sent.isInherited() ? NO_VALUE : entry.sentValue, nowNs);
+                entry.recordEvent(entry.sentValue, sent.isInherited(), nowNs);
             }
         }
     }

@@ -169,6 +169,40 @@ class ProxyTransparencyTest extends AbstractProxyTest {
         assertThat(String.join(" ", scada.received)).isEqualTo(expectedCorrection);
     }
 
+    /** The cache lags by 7 s, so it returns the value of the first event until 12 s after that event. */
+    @Test
+    void cacheLagCountsFromTheEventThatReplacesAValue() throws IOException {
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
+        startProxy("");
+        sendRequest(INTERROGATION);
+        scada.received.clear();
+
+        outstation.active.sendAsdu("0101 0300 0500 700000 01");
+        runForMs(5_000);
+        outstation.active.sendAsdu("0101 0300 0500 700000 00");
+        runForMs(2_000);
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 01");
+        runForMs(5_000);
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
+        runForMs(15_000);
+
+        assertThat(scada.received).containsExactly("01010300050070000001", "01010300050070000000");
+    }
+
+    @Test
+    void pollsRestoreTheValueOfTheLatestEventAfterACachedReplyToTheScada() throws IOException {
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 01");
+        startProxy("");
+        outstation.active.sendAsdu("0101 0300 0500 700000 00");
+        sendRequest(INTERROGATION);
+        scada.received.clear();
+
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
+        runForMs(3_000);
+
+        assertThat(scada.received).containsExactly("01010200050070000000");
+    }
+
     @Test
     void cachedReplyDoesNotRevertAnEvent() throws IOException {
         startProxy("");
