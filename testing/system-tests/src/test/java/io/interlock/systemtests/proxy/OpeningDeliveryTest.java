@@ -8,6 +8,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
@@ -65,6 +66,32 @@ class OpeningDeliveryTest extends AbstractProxyTest {
         outstation.closeConnections();
         runForMs(4_000);
         assertOpeningIsExecuted();
+    }
+
+    /** Each reply to a poll contains an event of the overflow point, whose value is {@code isOverflowing}. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void opensWhileTheEventQueueKeepsOverflowing(boolean isOverflowing, boolean isSingleActive) throws IOException {
+        outstation.evictsConnections = isSingleActive;
+        pointList += "A,event buffer,overflow,5,9,\n";
+        startGateways("'singleActiveConnection': " + isSingleActive);
+        closeSpareLocally();
+        int startCount = outstation.starts.size();
+        outstation.furtherReplies = List.of("0101 0300 0500 090000" + (isOverflowing ? "01" : "00"));
+        runForMs(5_000);
+        assertThat(outstation.starts).hasSize(startCount);
+        assertThat(outstation.active.isClosed).isFalse();
+        assertThat(getState().getPointStatus("EARTH").reading() == Reading.OPEN).isEqualTo(!isOverflowing);
+
+        submitRequest("alice", new Request.Command("open", "SPARE", Action.OPEN, false, null, true));
+        runForMs(1_000);
+
+        Runnable assertion = () -> assertThat(outstation.executeCount).isOne();
+        if (isOverflowing) {
+            KnownBugs.expectFailure("core-152", assertion);
+        } else {
+            assertion.run();
+        }
     }
 
     @Test
