@@ -339,6 +339,70 @@ class OrderCircuitTest extends AbstractOrderTest {
         assertThat(getOrder(id).stopReason()).contains("C at A tripped");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "4, true"})
+    void stopsAtAnInfeedTripBesideTieLinesWithoutADeadReading(int tieCount, boolean hasSensor) {
+        String id = startOrderBesideTieLines(tieCount, hasSensor);
+
+        interlock.changePoint("C", PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).contains("C at A tripped");
+    }
+
+    @Test
+    void stopsAtAnInfeedTripBesideFiveTieLinesWhoseSensorReportsLate() {
+        String id = startOrderBesideTieLines(5, true);
+
+        interlock.changePoint("C", PointValue.OPEN);
+        interlock.changePoint("V", PointValue.DEAD);
+
+        KnownBugs.expectFailure(
+                "field-151", () -> assertThat(getOrder(id).stopReason()).isNotNull());
+    }
+
+    @Test
+    void continuesAfterTheTripOfAFeederBesideATieLine() {
+        String id = startOrderBesideTieLines(1, true);
+
+        interlock.changePoint("F0", PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).isNull();
+    }
+
+    @Test
+    void continuesUntilBothParallelInfeedsHaveTripped() {
+        String id = startOrderBesideTieLines(1, true);
+        interlock.changePoint("C2", PointValue.CLOSED);
+
+        interlock.changePoint("C", PointValue.OPEN);
+        assertThat(getOrder(id).stopReason()).isNull();
+
+        interlock.changePoint("C2", PointValue.OPEN);
+        assertThat(getOrder(id).stopReason()).contains("C2 at A tripped");
+    }
+
+    /** C supplies bus2, which has the feeder F0 and {@code tieCount} tie lines. The order has closed T0, the breaker of the first. */
+    private String startOrderBesideTieLines(int tieCount, boolean hasSensor) {
+        TestNetworkBuilder network = new TestNetworkBuilder()
+                .addSource("G", "bus1")
+                .addBreaker("C", "bus1", "bus2", Position.CLOSED)
+                .addBreaker("C2", "bus1", "bus2", Position.OPEN)
+                .addBreaker("F0", "bus2", "feeder", Position.CLOSED)
+                .addLoad("D", "feeder")
+                .addBreaker("X0", "x1", "x2", Position.OPEN);
+        for (int index = 0; index < tieCount; index++) {
+            network.addBreaker("T" + index, "bus2", "tie" + index, index == 0 ? Position.OPEN : Position.CLOSED)
+                    .addSource("neighbor" + index, "tie" + index);
+        }
+        interlock = new TestInterlock((hasSensor ? network.addSensor("V", "bus2") : network).buildDefinition());
+        if (hasSensor) {
+            interlock.changePoint("V", PointValue.LIVE);
+        }
+        String id = startClosing("T0", "X0");
+        interlock.changePoint("T0", PointValue.CLOSED);
+        return id;
+    }
+
     /** The coupler C supplies bus2, which has the dead tie line T. The load D has a breaker to each busbar. */
     private static TestInterlock createDeadTieNetwork(Position couplerPosition, Position tiePosition) {
         TestInterlock network = new TestInterlock(new TestNetworkBuilder()

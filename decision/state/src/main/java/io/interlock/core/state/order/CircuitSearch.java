@@ -31,6 +31,9 @@ public final class CircuitSearch {
     /** An end with more breakers may be a busbar, which the trip of one of its feeders does not put in doubt. */
     private static final int MAX_BREAKERS_AT_CIRCUIT_END = 2;
 
+    /** So few sources may all be dead tie lines: two double circuits. With more, the trip of a generator stops no order. */
+    private static final int MAX_UNPROVEN_SOURCE_COUNT = 4;
+
     private final TopologyState topology;
     private final GridModel model;
     private final Adjacency adjacency;
@@ -99,19 +102,78 @@ public final class CircuitSearch {
         UnsuppliedRegions regions = new UnsuppliedRegions(device -> !openBreakers.contains(device));
         IntPredicate isCertain = device -> isClosed(device) && !openBreakers.contains(device);
         IntSet searchedNodes = new IntOpenHashSet();
+        SeparatedRegions separatedRegions = new SeparatedRegions(openBreakers, isCertain);
         List<BitSet> switchesByBreaker = new ArrayList<>();
         for (int index = 0; index < breakers.size(); index++) {
             BitSet switches = new BitSet();
-            regions.collectNodes(getTerminals(breakers.getInt(index)), true, switches::set);
-            getTerminals(breakers.getInt(index))
-                    .flatMap(terminal -> findDeadSourceRegion(terminal, isCertain, searchedNodes)
-                            .intStream())
+            int breaker = breakers.getInt(index);
+            regions.collectNodes(getTerminals(breaker), true, switches::set);
+            getTerminals(breaker)
+                    .flatMap(terminal -> IntStream.concat(
+                            findDeadSourceRegion(terminal, isCertain, searchedNodes)
+                                    .intStream(),
+                            separatedRegions.takeRegion(breaker, terminal).intStream()))
                     .flatMap(this::getSwitches)
                     .filter(device -> mayConduct(device) && !openBreakers.contains(device))
                     .forEach(switches::set);
             switchesByBreaker.add(switches);
         }
         return switchesByBreaker;
+    }
+
+    /**
+     * The regions that a trip has separated from a possible supply, and whose own sources may all be dead. Their sensors prove nothing,
+     * because a report can lag behind that of the trip.
+     */
+    private final class SeparatedRegions {
+        private final IntSet openBreakers;
+        private final IntPredicate isCertain;
+
+        /** Empty for a node whose region has no source, has too many, or was taken. */
+        private final Int2ObjectMap<IntSet> regionByNode = new Int2ObjectOpenHashMap<>();
+
+        SeparatedRegions(IntSet openBreakers, IntPredicate isCertain) {
+            this.openBreakers = openBreakers;
+            this.isCertain = isCertain;
+        }
+
+        /** Returns the region of {@code terminal} if {@code breaker} may have supplied it, and no earlier call has returned it. */
+        IntSet takeRegion(int breaker, int terminal) {
+            if (!regionByNode.containsKey(terminal)) {
+                searchRegion(terminal);
+            }
+            IntSet region = regionByNode.get(terminal);
+            int otherTerminal = getOtherTerminal(breaker, terminal);
+            if (region.isEmpty()
+                    || region.contains(otherTerminal)
+                    || !searchNodes(
+                            otherTerminal,
+                            device -> device != breaker && (mayConduct(device) || openBreakers.contains(device)),
+                            isSupplied,
+                            new IntOpenHashSet())) {
+                return IntSet.of();
+            }
+            region.forEach(node -> regionByNode.put(node, IntSet.of()));
+            return region;
+        }
+
+        private void searchRegion(int start) {
+            IntSet nodes = new IntOpenHashSet();
+            IntList sourceNodes = new IntArrayList();
+            // Only a search that found too many sources leaves a part of its region unvisited.
+            boolean hasManySources = searchNodes(
+                    start,
+                    isCertain,
+                    node -> {
+                        if (hasSource(node)) {
+                            sourceNodes.add(node);
+                        }
+                        return sourceNodes.size() > MAX_UNPROVEN_SOURCE_COUNT || regionByNode.containsKey(node);
+                    },
+                    nodes);
+            IntSet region = hasManySources || sourceNodes.isEmpty() ? IntSet.of() : nodes;
+            nodes.forEach(node -> regionByNode.put(node, region));
+        }
     }
 
     /** The nodes without a certain supply if only some switches are included. Its calls together search each node at most twice. */
