@@ -197,6 +197,19 @@ final class EntryApplier {
         modelChanged = true;
     }
 
+    /** The section of {@code hold} may turn live before the next scan. */
+    private void storeHoldBaseline(Tag hold) {
+        if (hold.liveWarning() == null) {
+            state.getSupervision().addDeadHold(hold, /* reachesSource= */ false);
+            return;
+        }
+        Energizations grid = new Energizations(state.getTopology());
+        int node = state.findTagTarget(hold);
+        if (grid.isDead(node) || grid.reachesOnlyDeadSensors(node)) {
+            state.getSupervision().addDeadHold(hold, grid.reachesSource(node));
+        }
+    }
+
     private void applyAnswer(EntryContent.Answer answer) {
         Request request = answer.receipt().submission().request();
         if (request instanceof Request.Command command && command.orderId() != null) {
@@ -216,9 +229,8 @@ final class EntryApplier {
                 state.getTables().tags().applyTag(tag, transaction);
                 if (state.formatLevel >= StationFindings.BASELINE_LEVEL
                         && request instanceof Request.AddTag
-                        && tag.kind() == TagKind.HOLD
-                        && tag.liveWarning() == null) {
-                    state.getSupervision().addDeadHold(tag);
+                        && tag.kind() == TagKind.HOLD) {
+                    storeHoldBaseline(tag);
                 }
             }
             case Alarm alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction);

@@ -1,7 +1,5 @@
 package io.interlock.core.state;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Reading;
@@ -41,21 +39,21 @@ public final class GridScanner {
 
     private final OnDelay contradictionDelay = new OnDelay();
     private final LinkScanner links = new LinkScanner();
-    private final Map<String, List<String>> scannedDeadHoldsByStation = new HashMap<>();
+    private final Map<String, StationFindings> scannedFindingsByStation = new HashMap<>();
     private String scannedModelHash = "";
 
     /** Returns what changed since the findings in {@code state}, or null. */
     public EntryContent.@Nullable Findings scanGrid(InterlockState state) {
         contradictionDelay.startScan();
         scannedModelHash = state.getEncodedModel().hash();
-        scannedDeadHoldsByStation.clear();
+        scannedFindingsByStation.clear();
         Scan scan = new Scan(state);
         LinkScanner.Scan linkScan = links.startScan(state, scan.alarms);
         List<StationFindings> changed = new ArrayList<>();
         for (ModelDefinition.Station station : state.getModel().getDefinition().stations()) {
             StationFindings previous = state.getSupervision().getFindings(station.id());
-            scannedDeadHoldsByStation.put(station.id(), previous.deadHolds());
-            LiveEvidence previousEvidence = requireNonNullElse(previous.liveEvidence(), LiveEvidence.NONE);
+            scannedFindingsByStation.put(station.id(), previous);
+            LiveEvidence previousEvidence = previous.getLiveEvidenceOrNone();
             LiveEvidence evidence = scan.scanEvidence(previous, previousEvidence);
             StationFindings current = new StationFindings(
                     station.id(),
@@ -97,12 +95,16 @@ public final class GridScanner {
         List<StationFindings> stations = new ArrayList<>();
         for (StationFindings found : findings.stations()) {
             StationFindings stored = state.getSupervision().getFindings(found.station());
+            StationFindings scanned = scannedFindingsByStation.getOrDefault(
+                    found.station(), StationFindings.ofGateways(found.station(), List.of()));
             stations.add(
                     found.station().equals(Alarm.NO_STATION)
                             ? found.withLostIds(stored.lostIds())
-                            : found.withAddedDeadHolds(subtractIds(
-                                    stored.deadHolds(),
-                                    scannedDeadHoldsByStation.getOrDefault(found.station(), List.of()))));
+                            : found.withAddedBaselines(
+                                    subtractIds(stored.deadHolds(), scanned.deadHolds()),
+                                    subtractIds(
+                                            stored.getLiveEvidenceOrNone().deadSourceSubjects(),
+                                            scanned.getLiveEvidenceOrNone().deadSourceSubjects())));
         }
         return new EntryContent.Findings(stations, findings.alarms(), findings.settledSwitches());
     }

@@ -284,6 +284,47 @@ class AlarmEvidenceTest {
         assertThat(listActiveCodes()).containsExactly(AlarmCode.HELD_SECTION_LIVE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheAlarmOfAHeldTieLineThatNoScanSawDead(boolean hasConcurrentScan) {
+        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
+        connectStations();
+        EntryContent.Findings concurrent = scanner.scanGrid(interlock.getState());
+        addHold();
+        if (hasConcurrentScan) {
+            interlock.getDecider().decideReport(scanner.rebaseFindings(concurrent, interlock.getState()));
+        }
+        interlock.reloadFollower();
+
+        changeAndScan("V", PointValue.LIVE);
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+        clearAlarm(AlarmCode.HELD_SECTION_LIVE);
+
+        scanGrid();
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesTheAlarmOfAHoldThatReadDeadBesideAnUnknownSwitchBeforeTheFirstScan() {
+        interlock.changePoint("Q0", PointValue.BAD_QUALITY);
+        addHold();
+
+        changeAndScan("Q0", PointValue.CLOSED);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesNoAlarmForAHoldOnATieLineThatReadsLive() {
+        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
+        interlock.changePoint("V", PointValue.LIVE);
+        addHold();
+
+        scanGrid();
+
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
+    }
+
     @Test
     void discardsAScanOfThePreviousModel() {
         EntryContent.Findings concurrent = scanner.scanGrid(interlock.getState());

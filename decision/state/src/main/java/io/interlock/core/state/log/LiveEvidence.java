@@ -1,6 +1,7 @@
 package io.interlock.core.state.log;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The live sensors that no known reading has ended since. One that returns after an unknown reading is no new evidence.
@@ -16,6 +17,15 @@ public record LiveEvidence(
 
     /** {@code sensor} is the last one that showed the back-feed of the hold, earth or load {@code id}. */
     public record BackFeed(String id, String sensor) {}
+
+    public LiveEvidence withAddedDeadSourceSubjects(List<String> added) {
+        return new LiveEvidence(
+                backFedSubjects,
+                backFedLoads,
+                Stream.concat(deadSourceSubjects.stream(), added.stream())
+                        .distinct()
+                        .toList());
+    }
 
     public boolean isBackFedSubject(String id) {
         return backFedSubjects.stream().anyMatch(backFeed -> backFeed.id().equals(id));

@@ -25,23 +25,31 @@ public record StationFindings(
         @SinceLevel(3) List<String> gateways,
         @SinceLevel(value = 4, omittable = true) List<String> lostIds,
         @SinceLevel(value = 4, omittable = true) @Nullable LiveEvidence liveEvidence) {
-    /** The first format level that stores {@code lostIds} and {@code liveEvidence}, and enters a new hold in {@code deadHolds} at once. */
+    /** The first format level that stores {@code lostIds} and {@code liveEvidence}, and stores the baseline of a new hold at once. */
     public static final int BASELINE_LEVEL = 4;
 
     public static StationFindings ofGateways(String station, List<String> gateways) {
         return new StationFindings(station, List.of(), List.of(), List.of(), List.of(), gateways, List.of(), null);
     }
 
-    public StationFindings withAddedDeadHolds(List<String> added) {
+    public LiveEvidence getLiveEvidenceOrNone() {
+        return liveEvidence == null ? LiveEvidence.NONE : liveEvidence;
+    }
+
+    public StationFindings withAddedBaselines(List<String> addedDeadHolds, List<String> addedDeadSourceSubjects) {
         return new StationFindings(
                 station,
                 suppliedLoads,
-                Stream.concat(deadHolds.stream(), added.stream()).distinct().toList(),
+                Stream.concat(deadHolds.stream(), addedDeadHolds.stream())
+                        .distinct()
+                        .toList(),
                 liveEarths,
                 contradictingSensors,
                 gateways,
                 lostIds,
-                liveEvidence);
+                addedDeadSourceSubjects.isEmpty()
+                        ? liveEvidence
+                        : getLiveEvidenceOrNone().withAddedDeadSourceSubjects(addedDeadSourceSubjects));
     }
 
     public StationFindings withLostIds(List<String> ids) {

@@ -231,11 +231,13 @@ public final class Supervision {
         content.settledSwitches().forEach(id -> settled.settleSwitch(id, transaction));
     }
 
-    /** Records that {@code hold} was placed on a dead section, which may turn live before the next scan. */
-    public void addDeadHold(Tag hold) {
+    /** Records that {@code hold} was placed on a section that is dead, or reads dead although it {@code reachesSource}. */
+    public void addDeadHold(Tag hold, boolean reachesSource) {
+        List<String> deadHolds = reachesSource ? List.of() : List.of(hold.id());
+        List<String> deadSourceSubjects = reachesSource ? List.of(hold.id()) : List.of();
         hold.stations()
-                .forEach(station ->
-                        findings.setValue(station, getFindings(station).withAddedDeadHolds(List.of(hold.id()))));
+                .forEach(station -> findings.setValue(
+                        station, getFindings(station).withAddedBaselines(deadHolds, deadSourceSubjects)));
     }
 
     private void storeFindings(List<StationFindings> changed) {
