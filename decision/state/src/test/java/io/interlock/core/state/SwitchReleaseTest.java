@@ -16,6 +16,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -221,6 +222,24 @@ class SwitchReleaseTest {
         assertThat(findOpenSwitch("A0").cause()).isEqualTo(OpenSwitch.Cause.UNRECORDED);
         assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
         assertThat(findOpenSwitch("B0").cause()).isEqualTo(OpenSwitch.Cause.TRIPPED);
+    }
+
+    @Test
+    void raisesNoTripForABreakerThatARestoreFindsOpenBeforeFormatLevel4() {
+        TestInterlock restored = AbstractOrderTest.createInterlock(3);
+        restored.changePoint("Q1", PointValue.CLOSED);
+        restored.createChangeReport("Q1", PointValue.OPEN);
+        restored.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        restored.connectStations();
+        restored.getDecider().decideUpgrade(4);
+
+        InterlockState state = restored.getState();
+        assertThat(state.findOpenSwitch(state.getModel().getPoints().requireIndex("Q1"))
+                        .isUnreleasedTrip())
+                .isTrue();
+        KnownBugs.expectFailure(
+                "operations-150",
+                () -> assertThat(state.findAlarm(AlarmCode.TRIP, "A")).isNull());
     }
 
     private static ModelDefinition createModel(Position disconnectorPosition) {
