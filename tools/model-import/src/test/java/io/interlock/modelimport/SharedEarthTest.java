@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.modelimport.assembly.ImportWarning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +44,13 @@ class SharedEarthTest extends ImportTestBase {
         SPARE_SWITCH,
         GROUND_BEHIND_JUMPER,
         GROUND_BEHIND_LINE,
-        BUSBAR_BEHIND_JUNCTION
+        BUSBAR_BEHIND_JUNCTION;
+
+        /** Returns whether the import can tell the earth side of X and Y once both are declared. */
+        boolean allowsEarthingSwitches() {
+            return !List.of(LOAD, TRANSFORMER, GROUND_BEHIND_JUMPER, GROUND_BEHIND_LINE)
+                    .contains(this);
+        }
     }
 
     private final CimDocumentBuilder document = CimDocumentBuilder.createTwoStations(CimDocumentBuilder.CGMES_3_0)
@@ -77,7 +85,13 @@ class SharedEarthTest extends ImportTestBase {
         assertXmlRefused(xml, "'X'", "'Y'", "kind");
         assertThatThrownBy(() -> importWithOverlay(xml, "kind,X,," + kindOfX)).hasMessageContaining("'Y'");
 
-        assertEarthingSwitches(importWithOverlay(xml, "kind,X,,EARTHING_SWITCH,1", "kind,Y,,EARTHING_SWITCH,2"));
+        String[] earthingRows = {"kind,X,,EARTHING_SWITCH", "kind,Y,,EARTHING_SWITCH"};
+        if (attachment.allowsEarthingSwitches()) {
+            assertEarthingSwitches(importWithOverlay(xml, earthingRows));
+        } else {
+            assertThatThrownBy(() -> importWithOverlay(xml, earthingRows))
+                    .hasMessageContainingAll("earth side is unknown", "correct the export");
+        }
 
         var conductor = importWithOverlay(xml, "kind,X,," + kindOfX, "kind,Y,," + kindOfY);
         assertThat(conductor.model().getDefinition().switches())
@@ -89,8 +103,83 @@ class SharedEarthTest extends ImportTestBase {
     }
 
     @ParameterizedTest
+    @MethodSource("generateTopologies")
+    void keepsTheEarthWithEveryAnswer(Attachment attachment, String classOfX, String classOfY, boolean isOpen) {
+        addAttachment(attachment);
+        String xml = document.addSwitch(classOfX, "X", isOpen, "a2", "g")
+                .addSwitch(classOfY, "Y", isOpen, "g", "a3")
+                .buildXml();
+        int acceptedCount = 0;
+        for (String rowOfX : generateAnswers("X", classOfX)) {
+            for (String rowOfY : generateAnswers("Y", classOfY)) {
+                ModelImporter.Result result;
+                try {
+                    result = importWithOverlay(xml, rowOfX, rowOfY);
+                } catch (InvalidInputException e) {
+                    continue;
+                }
+                acceptedCount++;
+                assertEarthIsKept(result, "X", "a2", rowOfX + " " + rowOfY);
+                assertEarthIsKept(result, "Y", "a3", rowOfX + " " + rowOfY);
+            }
+        }
+        assertThat(acceptedCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "kind,X,,EARTHING_SWITCH,1", "kind,X,,EARTHING_SWITCH", "kind,Y,,DISCONNECTOR"})
+    void rejectsASeriesSwitchOnAnEarthBarWithoutAGround(String row) {
+        String xml = document.addSwitch("GroundDisconnector", "X", true, "a2", "g")
+                .addSwitch("Disconnector", "Y", true, "g", "a3")
+                .addEquipment("BusbarSection", "bar", "g")
+                .buildXml();
+
+        assertThatThrownBy(() -> importWithOverlay(xml, row)).isInstanceOf(InvalidInputException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kind,Y,,DISCONNECTOR", "kind,,unconfirmed_disconnector,DISCONNECTOR"})
+    void rejectsASeriesSwitchOnTheEarthSideOfAnEarthingSwitch(String row) {
+        String xml = document.addSwitch("GroundDisconnector", "X", true, "a2", "grounded")
+                .addSwitch("Disconnector", "Y", true, "grounded", "a3")
+                .buildXml();
+
+        assertThatThrownBy(() -> importWithOverlay(xml, row)).hasMessageContainingAll("'X'", "'Y'", "earth side");
+        assertEarthingSwitches(importWithOverlay(xml, "kind,Y,,EARTHING_SWITCH"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GroundingImpedance", "PetersenCoil"})
+    void requiresTheKindOfEachSwitchAtAnEarthingImpedance(String className) {
+        String xml = document.addSwitch("Disconnector", "X", true, "a2", "g")
+                .addSwitch("Disconnector", "Y", true, "g", "a3")
+                .addEquipment(className, "R", "g", "h")
+                .addEquipment("Ground", "earth", "h")
+                .buildXml();
+
+        assertXmlRefused(xml, "'X'", "'Y'", "kind");
+        assertEarthingSwitches(importWithOverlay(xml, "kind,X,,EARTHING_SWITCH", "kind,Y,,EARTHING_SWITCH"));
+        assertThat(getSwitch(importWithOverlay(xml, "kind,X,,DISCONNECTOR", "kind,Y,,DISCONNECTOR"), "X"))
+                .extracting(Switch::node2, Switch::kindUnconfirmed)
+                .containsExactly("g", false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Jumper, grounded", "Jumper, h", "ACLineSegment, grounded", "ACLineSegment, h"})
+    void requiresTheKindOfEachSwitchAtANamedEarthWithAStrap(String className, String node) {
+        document.addSwitch("Disconnector", "X", true, "a2", node).addSwitch("Disconnector", "Y", true, node, "a3");
+        if (className.equals("Jumper")) {
+            document.addSwitch(className, "J", false, "grounded", "h");
+        } else {
+            document.addEquipment(className, "J", "grounded", "h");
+        }
+
+        assertXmlRefused(document.buildXml(), "'X'", "'Y'", "kind");
+    }
+
+    @ParameterizedTest
     @CsvSource({"g, true, Disconnector", "grounded, false, Disconnector", "grounded, false, Breaker"})
-    void needsNoTerminalAtAnEarthBar(String node, boolean hasGround, String className) {
+    void findsTheEarthSideAtAnEarthBar(String node, boolean hasGround, String className) {
         document.addEquipment("BusbarSection", "bar", node)
                 .addSwitch(className, "X", true, "a2", node)
                 .addSwitch("Disconnector", "Y", true, node, "a3");
@@ -126,7 +215,7 @@ class SharedEarthTest extends ImportTestBase {
     }
 
     @Test
-    void keepsTheGroundOfAConductorWhoseEarthingSwitchLeadsToABusbar() {
+    void rejectsAnEarthingSwitchBetweenAGroundedConductorAndABusbar() {
         String xml = document.addSwitch("Disconnector", "X", true, "a2", "g")
                 .addSwitch("Disconnector", "Y", true, "g", "a3")
                 .addEquipment("Ground", "earth", "g")
@@ -134,11 +223,9 @@ class SharedEarthTest extends ImportTestBase {
                 .addEquipment("BusbarSection", "bar", "h")
                 .buildXml();
 
-        assertXmlRefused(xml, "'Q8'", "terminal", "[g, h]");
-        var result =
-                importWithOverlay(xml, "kind,Q8,,EARTHING_SWITCH,1", "kind,,unconfirmed_disconnector,DISCONNECTOR");
-        assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH)).containsExactly("earth");
-        assertThat(getSwitch(result, "X").node2()).isEqualTo("g");
+        assertXmlRefused(xml, "'Q8'", "correct the export", "[g, h]");
+        assertThatThrownBy(() -> importWithOverlay(xml, "kind,,unconfirmed_disconnector,DISCONNECTOR"))
+                .hasMessageContaining("'Q8'");
     }
 
     @Test
@@ -156,18 +243,30 @@ class SharedEarthTest extends ImportTestBase {
                 .contains(new Load("R", null, "g", true));
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "kind,Q9,,DISCONNECTOR,1",
-                "kind,Q9,,EARTHING_SWITCH,3",
-                "kind,Q9,,EARTHING_SWITCH,A",
-                "kind,,Disconnector,EARTHING_SWITCH,1",
-                "kind,Q9,,EARTHING_SWITCH,1\nkind,Q9,,EARTHING_SWITCH,2",
-                "kind,Q9,,EARTHING_SWITCH,1\nkind,Q9,,DISCONNECTOR"
-            })
-    void rejectsInvalidTerminalOfAKindRow(String rows) {
-        assertThatThrownBy(() -> importWithOverlay(document.buildXml(), rows)).hasMessageContaining("terminal");
+    private static List<String> generateAnswers(String id, String className) {
+        SwitchKind kind = KINDS_BY_CLASS.get(className);
+        String classPrefix = "kind,,unconfirmed_" + kind.name().toLowerCase(Locale.ROOT) + ",";
+        String idPrefix = "kind," + id + ",,";
+        return List.of(
+                "",
+                idPrefix + kind,
+                idPrefix + "EARTHING_SWITCH",
+                idPrefix + "EARTHING_SWITCH,1",
+                idPrefix + "EARTHING_SWITCH,2",
+                classPrefix + kind,
+                classPrefix + "EARTHING_SWITCH");
+    }
+
+    /** The switch {@code id} earths {@code conductorNode}, or is in series with the Ground as a direct earth. */
+    private static void assertEarthIsKept(ModelImporter.Result result, String id, String conductorNode, String rows) {
+        Switch device = getSwitch(result, id);
+        if (device.kind() == SwitchKind.EARTHING_SWITCH) {
+            assertThat(device.node1()).as(rows).isEqualTo(conductorNode);
+        } else {
+            assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH))
+                    .as(rows)
+                    .contains("earth");
+        }
     }
 
     private static void assertEarthingSwitches(ModelImporter.Result result) {

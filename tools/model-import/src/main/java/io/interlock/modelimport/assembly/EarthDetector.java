@@ -25,7 +25,7 @@ final class EarthDetector {
         DEAD_END,
         /** No switch separates it from an earth. No other equipment proves that it is a conductor. */
         EARTHED_JUNCTION,
-        /** It is named like the earth, holds only switches and busbars, and was not live. */
+        /** It is named like the earth or has an earthing impedance, may be an earth bar, and was not live. */
         NAMED_JUNCTION,
         /** It holds only disconnectors, and may be either a conductor or the earth. */
         JUNCTION,
@@ -35,10 +35,13 @@ final class EarthDetector {
     private static final Pattern EARTH_NAME =
             Pattern.compile("(?i)(?<!\\p{L})(ground(ed)?|earth(ed)?|gnd|erde|terre|tierra)[-_ .]?(node)?[-_ .]?\\d*$");
 
+    private static final Set<String> EARTHING_IMPEDANCE_TYPES = Set.of("GroundingImpedance", "PetersenCoil");
+
     private final SourceNetwork network;
     private final EquipmentGraph graph;
     private final Set<String> liveNodes;
     private final Set<String> earthedNodes;
+    private final Set<String> possibleEarthBars;
     private final Map<String, Evidence> evidenceByNode = new HashMap<>();
 
     EarthDetector(SourceNetwork network) {
@@ -51,6 +54,14 @@ final class EarthDetector {
                         .flatMap(item -> item.nodes().stream())
                         .toList(),
                 item -> item.role() == EquipmentRole.LINE);
+        possibleEarthBars = graph.findReachableNodes(
+                network.getEquipment().stream()
+                        .flatMap(item ->
+                                item.nodes().stream().filter(node -> isEarthingImpedance(item) || hasEarthName(node)))
+                        .filter(this::mayBeEarthBar)
+                        .toList(),
+                this::isStrap,
+                this::mayBeEarthBar);
     }
 
     Evidence getEvidence(String node) {
@@ -68,17 +79,42 @@ final class EarthDetector {
     private Evidence classifyPossibleEarth(String node) {
         List<Equipment> conductors = graph.getConductors(node);
         List<Equipment> switches = conductors.stream()
-                .filter(item -> item.role() != EquipmentRole.BUSBAR)
+                .filter(item -> item.role() != EquipmentRole.BUSBAR && !isEarthingImpedance(item))
                 .toList();
         boolean isJunction = conductors.size() > 1 && switches.stream().allMatch(Equipment::isSeriesSwitch);
         boolean isEarthed = earthedNodes.contains(node);
-        if (!isEarthed && !(isJunction && hasEarthName(node) && !liveNodes.contains(node))) {
+        if (!isEarthed && !(conductors.size() > 1 && possibleEarthBars.contains(node))) {
             return Evidence.NONE;
         }
         if (isJunction && switches.stream().allMatch(item -> item.role() == EquipmentRole.EARTHING_SWITCH)) {
             return Evidence.DECLARED;
         }
         return isEarthed ? Evidence.EARTHED_JUNCTION : Evidence.NAMED_JUNCTION;
+    }
+
+    private boolean mayBeEarthBar(String node) {
+        return !liveNodes.contains(node)
+                && graph.getConductors(node).stream()
+                        .allMatch(item -> item.isSeriesSwitch()
+                                || item.role() == EquipmentRole.BUSBAR
+                                || isEarthingImpedance(item)
+                                || isStrap(item));
+    }
+
+    private static boolean isEarthingImpedance(Equipment item) {
+        return EARTHING_IMPEDANCE_TYPES.contains(item.sourceType());
+    }
+
+    /** Returns whether {@code item} is a closed fuse, jumper or cut, or a line within one station. */
+    private boolean isStrap(Equipment item) {
+        if (item.role() != EquipmentRole.LINE) {
+            return false;
+        }
+        String station = network.getLocation(item.nodes().getFirst()).station();
+        return network.hasWarning(ImportWarning.FIXED_LINK, item)
+                || (station != null
+                        && station.equals(
+                                network.getLocation(item.nodes().getLast()).station()));
     }
 
     private boolean hasEarthName(String node) {

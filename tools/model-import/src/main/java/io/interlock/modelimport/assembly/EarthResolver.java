@@ -5,7 +5,9 @@ import io.interlock.modelimport.overlay.Setting;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Reduces every way of modeling an earth to a one-terminal earthing switch, and marks the switches that may be one. */
@@ -16,6 +18,8 @@ final class EarthResolver {
     private final SourceNetwork network;
     private final Set<String> resolvedIds = new HashSet<>();
     private final Set<String> possibleEarthNodes = new TreeSet<>();
+    /** The node that each earthing switch was detached from, by the label of the switch. */
+    private final Map<String, String> earthSidesByLabel = new TreeMap<>();
 
     private EarthResolver(SourceNetwork network) {
         this.network = network;
@@ -29,6 +33,7 @@ final class EarthResolver {
         resolver.resolveSwitches(Evidence.DEAD_END);
         resolver.resolveSwitches(Evidence.NONE);
         resolver.addPossibleEarths();
+        resolver.rejectLostEarths();
         resolver.resolveDirectEarths();
     }
 
@@ -82,25 +87,36 @@ final class EarthResolver {
             List<Evidence> sides =
                     item.nodes().stream().map(detector::getEvidence).toList();
             int earthSide = sides.get(0).compareTo(sides.get(1)) < 0 ? 0 : 1;
-            return sides.get(earthSide).compareTo(weakestEvidence) > 0
-                    ? item
-                    : resolveSwitch(item, earthSide, sides.get(earthSide));
+            if (sides.get(earthSide).compareTo(weakestEvidence) > 0) {
+                return item;
+            }
+            Equipment resolved = resolveSwitch(item, earthSide, sides.get(earthSide));
+            // A switch without a certain earth side already has an error.
+            if (!resolved.isSeriesSwitch() && isConvertible(sides.get(earthSide))) {
+                earthSidesByLabel.put(item.getLabel(), item.nodes().get(earthSide));
+            }
+            return resolved;
         });
+    }
+
+    /** Turning the switches of a junction into earthing switches removes a conductor, so only their own rows can. */
+    private static boolean isConvertible(Evidence evidence) {
+        return evidence.compareTo(Evidence.DEAD_END) <= 0;
     }
 
     private Equipment resolveSwitch(Equipment item, int earthSide, Evidence evidence) {
         Equipment earthingSwitch = item.withRole(EquipmentRole.EARTHING_SWITCH)
                 .withNodes(List.of(item.nodes().get(1 - earthSide)));
-        // Turning the switches of a junction into earthing switches removes a conductor, so only their own rows can.
-        boolean isConvertible = evidence.compareTo(Evidence.DEAD_END) <= 0;
+        boolean isConvertible = isConvertible(evidence);
         if (item.role() == EquipmentRole.EARTHING_SWITCH) {
             if (!isConvertible) {
                 network.addError(
                         item.getLabel(),
                         "both terminals connect to other equipment, so its earth side is unknown."
                                 + " If other earthing switches share its earth node, set their kind in an overlay."
-                                + " Otherwise add a kind row for its id, with the terminal (1 or 2) of the conductor among the nodes "
-                                + item.nodes());
+                                + " Otherwise correct the export, so that the earth side among the nodes "
+                                + item.nodes()
+                                + " has a Ground and only earthing switches");
             }
             return earthingSwitch;
         }
@@ -142,6 +158,22 @@ final class EarthResolver {
             network.addEquipment(new Equipment(
                     node + "#earth", null, "earth node", EquipmentRole.EARTH, List.of(node), null, false));
         }
+    }
+
+    /**
+     * Enforces the invariant of the result: if anything that conducts to another node remains on the earth side of an
+     * earthing switch, that node keeps an earth. Otherwise the model would show a path to the earth as a dead end.
+     */
+    private void rejectLostEarths() {
+        EquipmentGraph graph = new EquipmentGraph(network);
+        earthSidesByLabel.forEach(
+                (label, node) -> graph.getConductors(node).stream()
+                        .filter(item -> item.nodes().size() > 1 && !graph.hasRole(node, EquipmentRole.EARTH))
+                        .forEach(
+                                item -> network.addError(
+                                        item.getLabel(),
+                                        "its node '" + node + "' is the earth side of " + label
+                                                + ". Set its kind to EARTHING_SWITCH in an overlay row for its id, or correct the export")));
     }
 
     private void resolveDirectEarths() {

@@ -80,12 +80,7 @@ final class OverlayApplier {
         if (role != EquipmentRole.EARTHING_SWITCH && item.nodes().size() < 2) {
             network.addError(row.getLabel(), "the switch has one terminal, so it cannot be a " + role);
         }
-        if (network.findRows(Setting.KIND, item).size() > 1) {
-            network.addError(row.getLabel(), "another kind row for the switch has a different terminal");
-        }
-        return row.terminal().isEmpty() || !item.isSeriesSwitch()
-                ? item.withRole(role)
-                : item.withRole(role).withNodes(List.of(item.nodes().get(row.getTerminalNumber() - 1)));
+        return item.withRole(role);
     }
 
     private void addDevices(Setting setting, EquipmentRole role, String suffix) {

@@ -12,8 +12,7 @@ import java.util.Locale;
  * One answered row of an overlay. Exactly one of {@code id} and {@code className} is not empty.
  *
  * @param value a {@link SwitchKind} name, the name of an external network, or "true" or "false"
- * @param terminal for an added device, the number or station of the element's terminal; empty for all terminals.
- *     For the kind of an earthing switch, the number of its terminal on the conductor; empty to derive it
+ * @param terminal for an added device, the number or station of the element's terminal; empty for all terminals
  * @param newId the id of an added device; empty for a derived one
  */
 public record OverlayRow(
@@ -27,7 +26,6 @@ public record OverlayRow(
         for (String column : List.of("terminal", "new_id")) {
             if (setting != Setting.ADD_EARTHING_SWITCH
                     && setting != Setting.ADD_SENSOR
-                    && !(setting == Setting.KIND && column.equals("terminal"))
                     && !row.get(column).isEmpty()) {
                 throw row.createError("column \"" + column + "\" must be empty for " + setting.getName());
             }
@@ -37,7 +35,7 @@ public record OverlayRow(
             case EXTERNAL_NETWORK -> parseNetworkName(row);
             default -> String.valueOf(row.getBoolean("value"));
         };
-        OverlayRow parsedRow = new OverlayRow(
+        return new OverlayRow(
                 row.lineNumber(),
                 setting,
                 id,
@@ -45,17 +43,6 @@ public record OverlayRow(
                 value,
                 CsvRows.unescapeCell(row.get("terminal")),
                 CsvRows.unescapeCell(row.get("new_id")));
-        if (setting == Setting.KIND && !parsedRow.terminal.isEmpty() && !parsedRow.selectsEarthedTerminal()) {
-            throw row.createError(
-                    "column \"terminal\" must be empty for kind, or 1 or 2 in a row that sets an id to EARTHING_SWITCH");
-        }
-        return parsedRow;
-    }
-
-    private boolean selectsEarthedTerminal() {
-        return !id.isEmpty()
-                && value.equals(SwitchKind.EARTHING_SWITCH.name())
-                && (getTerminalNumber() == 1 || getTerminalNumber() == 2);
     }
 
     public boolean isEnabled() {
