@@ -5,8 +5,8 @@
 - **Cause:** As in models-41, -60, -80 and -110: the import took other equipment at a Ground as proof of a conductor. Each fix had removed
   one such proof. A busbar, a breaker, a shunt, a transformer, a load, a spare earthing switch, and a jumper or line before the Ground remained.
 - **Fix:** Nothing counts as that proof. Each switch that no other switch separates from a Ground is unconfirmed, and the import fails if a
-  source can reach it. CGMES and IIDM share this step. A `kind` row can name the `terminal` of an earthing switch, so that an overlay can
-  answer in every topology.
+  source can reach it. CGMES and IIDM share this step. The fix also let a `kind` row name a `terminal`.
+  That caused models-160 and models-161, and was removed.
 - **Related paths, also fixed:** A node named like the earth was ignored if it had a busbar or a breaker. A busbar behind a declared earthing
   switch made the switch's other node the earth, which dropped a Ground there. A shunt with a Ground on its connected side could move to its
   unconnected terminal, which made its breaker an earthing switch.
