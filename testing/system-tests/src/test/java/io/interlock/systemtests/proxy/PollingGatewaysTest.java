@@ -76,11 +76,16 @@ class PollingGatewaysTest extends AbstractOutstationTest {
         outstation.active.sendAsdu("0301 0300 0500 010000 00");
         runForMs(100);
         gateways.get(standby).pause();
+        partitionFromReplicas(standby);
+        world.partition(standby, "rtu");
         session.sendAsdu("0301 0300 0500 010000 02");
         outstation.setPosition(1, "02");
         runForMs(20_000);
 
         gateways.get(standby).resume();
+        runForMs(100);
+        assertThat(getState().getPointStatus("SPARE").reading()).isEqualTo(Reading.CLOSED);
+        world.heal();
 
         for (int step = 0; step < 500; step++) {
             runForMs(10);
