@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
@@ -165,21 +166,31 @@ abstract class ClientCommand implements Subcommand {
         spec.commandLine().getErr().println(ControlCharacters.replaceWithSpaces(line));
     }
 
-    /** Downloads to a private temporary file, which replaces {@code file} only when it is complete and durable. */
+    /**
+     * Downloads to a private temporary file, which replaces {@code file}, or the target of that symbolic link, only when it
+     * is complete and durable. A FIFO or device is written directly.
+     */
     final int downloadFile(Path file, BiFunction<Session, OutputStream, CompletableFuture<Void>> download) {
         return runWithSession(session -> {
             try {
-                Path directory = file.toAbsolutePath().resolveSibling("");
+                if (Files.exists(file) && !Files.isRegularFile(file)) {
+                    try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
+                        download.apply(session, output).join();
+                    }
+                    return ExitCode.OK;
+                }
+                Path target = Files.isSymbolicLink(file) ? file.toRealPath() : file;
+                Path directory = target.toAbsolutePath().resolveSibling("");
                 Path partialFile = Files.createTempFile(directory, "interlock", ".partial");
                 try (OutputStream output = Files.newOutputStream(partialFile)) {
                     download.apply(session, output).join();
                     FileAccess.syncPath(partialFile);
-                    Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+                    Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
                     FileAccess.syncPath(directory);
                 } finally {
                     Files.deleteIfExists(partialFile);
                 }
-                printDiagnostic("Wrote " + Files.size(file) + " bytes to " + file);
+                printDiagnostic("Wrote " + Files.size(target) + " bytes to " + file);
                 return ExitCode.OK;
             } catch (IOException e) {
                 throw new InvalidInputException("cannot write " + file + ": " + e, e);
