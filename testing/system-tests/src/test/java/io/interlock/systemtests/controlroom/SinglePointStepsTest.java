@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +55,9 @@ class SinglePointStepsTest {
         }
 
         List.of("L7", "L8", "L9").forEach(line -> network.addLoad(line + ".D", line + ".3"));
+        network.addSource("S.G", "S.g")
+                .addSynchroCheckBreaker("S.Q0", "S.g", "S.1", Position.OPEN)
+                .addLoad("S.D", "S.1");
         cluster = TestCluster.start(
                 directory,
                 network.buildDefinition(),
@@ -169,6 +173,26 @@ class SinglePointStepsTest {
         cluster.updateField("/devices/L9.Q9", "{'stuck': 'NONE', 'position': 'OPEN'}");
 
         assertThat(run.join()).contains("1. CLOSE L9.Q0: COMPLETED");
+    }
+
+    @Test
+    void doesNotWaitForAnotherCloseOfTheSameBreakerWhichMayTrip() throws IOException {
+        Path file = Files.write(
+                directory.resolve("reclose.json"),
+                Json.write(new Schedule(List.of(new ScheduleStep("S.Q0", Action.CLOSE, false, null)))));
+        // A synchronizing close stays DISPATCHED, so a run that waited for it would take its whole 40 s.
+        cluster.updateField("/devices/S.Q0", "{'stuck': 'AT_START'}");
+        cluster.openSession("operator2")
+                .submitCommand(new Request.Command("S.Q0", "S.Q0", Action.CLOSE, true, null, true))
+                .join();
+
+        Cli.Result result = CompletableFuture.supplyAsync(
+                        () -> Cli.runCommand("schedule", "run", file, "--cluster", directory))
+                .completeOnTimeout(new Cli.Result(0, "the run is still waiting"), 40, TimeUnit.SECONDS)
+                .join();
+        cluster.updateField("/devices/S.Q0", "{'stuck': 'NONE', 'position': 'CLOSED'}");
+
+        assertThat(result.output()).contains("DEVICE_RESERVED");
     }
 
     @Test

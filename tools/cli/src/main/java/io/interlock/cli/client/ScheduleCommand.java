@@ -3,9 +3,11 @@ package io.interlock.cli.client;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleReport;
 import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.model.Action;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,6 +67,14 @@ public final class ScheduleCommand extends SteppingCommand {
             }
             return ExitCode.OK;
         });
+    }
+
+    /** A close that waited for another close of its device would be sent only if that one failed or tripped. Unlike an order, a schedule does not stop at a trip. */
+    @Override
+    boolean mayWaitForPermit(ScheduleStep step, Permit permit) {
+        return !(step.action() == Action.CLOSE
+                && permit.action() == Action.CLOSE
+                && permit.device().equals(step.device()));
     }
 
     private int printReport(ScheduleReport report) {

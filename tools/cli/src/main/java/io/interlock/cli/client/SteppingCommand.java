@@ -13,6 +13,7 @@ import io.interlock.core.api.schedule.ScheduleStep;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,36 +38,43 @@ abstract class SteppingCommand extends ClientCommand {
      * Waits while the drive of a DISPATCHED or COMPLETED command may still be moving, as at a {@code single} point, and refuses {@code step}.
      * Returns whether it has waited.
      */
-    static boolean waitForDrives(Session session, ScheduleStep step) {
-        return waitForDrives(
+    final boolean waitForDrives(Session session, ScheduleStep step) {
+        return waitWhileBlocked(() -> isBlockedByMovingDrive(
                 session,
-                () -> session
-                        .previewCommand(
-                                new WhatIfRequest(step.device(), step.action(), step.synchronize(), null, false))
+                step,
+                session.previewCommand(new WhatIfRequest(step.device(), step.action(), step.synchronize(), null, false))
                         .join()
-                        .reasons()
-                        .stream());
+                        .reasons()));
     }
 
-    /** As the other overload, for a drive that refuses any step in the report of {@code check}. */
-    static void waitForDrivesBeforeRun(Session session, Supplier<ScheduleReport> check) {
-        waitForDrives(session, () -> check.get().steps().stream().flatMap(result -> result.reasons().stream()));
+    /** As {@link #waitForDrives}, for a drive that refuses any step in the report of {@code check}. */
+    final void waitForDrivesBeforeRun(Session session, Supplier<ScheduleReport> check) {
+        waitWhileBlocked(() -> check.get().steps().stream()
+                .anyMatch(result -> isBlockedByMovingDrive(session, result.step(), result.reasons())));
     }
 
-    private static boolean waitForDrives(Session session, Supplier<Stream<Reason>> reasons) {
+    /** Returns whether {@code step} may be sent once the conflicting command of {@code permit} has ended. */
+    boolean mayWaitForPermit(ScheduleStep step, Permit permit) {
+        return true;
+    }
+
+    private static boolean waitWhileBlocked(BooleanSupplier isBlocked) {
         int waitedSeconds = 0;
-        for (;
-                waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlockedByMovingDrive(session, reasons.get());
-                waitedSeconds++) {
+        for (; waitedSeconds < MAX_DRIVE_WAIT_SECONDS && isBlocked.getAsBoolean(); waitedSeconds++) {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }
         return waitedSeconds > 0;
     }
 
-    private static boolean isBlockedByMovingDrive(Session session, Stream<Reason> reasons) {
-        return reasons.flatMap(reason -> Stream.ofNullable(reason.conflict()))
-                .map(conflict -> session.getPermit(conflict.permitId()).join().state())
-                .anyMatch(state -> state == PermitState.DISPATCHED || state == PermitState.COMPLETED);
+    private boolean isBlockedByMovingDrive(Session session, ScheduleStep step, List<Reason> reasons) {
+        List<Permit> permits = reasons.stream()
+                .flatMap(reason -> Stream.ofNullable(reason.conflict()))
+                .map(conflict -> session.getPermit(conflict.permitId()).join())
+                .toList();
+        return permits.stream().allMatch(permit -> mayWaitForPermit(step, permit))
+                && permits.stream()
+                        .map(Permit::state)
+                        .anyMatch(state -> state == PermitState.DISPATCHED || state == PermitState.COMPLETED);
     }
 
     private Decision submitStep(
