@@ -14,7 +14,7 @@ import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
 import java.util.stream.IntStream;
 
-/** Rejects a model that would lose a dispatched command, a rule mode, a trip or the protection of a tag, or redirect an order. */
+/** Rejects a model that would lose a dispatched command, a rule mode, a trip, an address suspicion or the protection of a tag, or redirect an order. */
 final class ModelUpdateValidator {
     private final InterlockState state;
     private final CompiledModel current;
@@ -76,6 +76,11 @@ final class ModelUpdateValidator {
             }
             if (OpenSwitches.hasUnreleasedTrip(state.getSupervision(), state.getTables(), device)) {
                 requireDevice(definition.id(), "an unreleased trip");
+            }
+            if (state.getCommissioning(definition.station())
+                    .getVerification(definition.id())
+                    .suspected()) {
+                requireDevice(definition.id(), "not been verified since WRONG_DEVICE_MOVED");
             }
         }
     }

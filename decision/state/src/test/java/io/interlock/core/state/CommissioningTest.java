@@ -23,6 +23,9 @@ import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
 import java.util.List;
 import java.util.Map;
@@ -421,6 +424,62 @@ class CommissioningTest {
         assertThat(total.unobservedCount()).isEqualTo(1);
         assertThat(total.computeFreshPercent()).isEqualTo(25);
         assertThat(total.interruptionCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, Q0 Q8 Q9 V spare", "4, Q8 V"})
+    void endsTheVerificationsOfPointsThatAModelUpdateMoves(int formatLevel, String expected) {
+        interlock = new TestInterlock(
+                createNetwork("Q0", "spare").addLoad("E", "stub").buildDefinition(), RuleModes.DEFAULTS, formatLevel);
+        interlock.connectStations();
+        declareSetup("g1", true, false);
+        verifyStation();
+
+        interlock.approveChange(interlock.proposeModel(
+                createNetwork("spare", "Q0").addLoad("E", "stub").buildDefinition()));
+
+        assertThat(String.join(" ", listVerifiedPoints())).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsTheVerificationsWhenAModelUpdateAddsABay() {
+        declareSetup("g1", true, false);
+        verifyStation();
+
+        interlock.approveChange(interlock.proposeModel(createNetwork("Q0", "spare")
+                .addBreaker("added", "bus", "added.end", Position.OPEN)
+                .buildDefinition()));
+
+        assertThat(listVerifiedPoints()).hasSize(5);
+    }
+
+    @Test
+    void rejectsAModelThatRenamesASuspectedSwitchUntilItIsVerified() {
+        declareSetup("g1", false, false);
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.changePoint("Q9", PointValue.OPEN);
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
+        interlock.advanceTime(61_000);
+        assertThat(isRefusedAsUnverified("spare")).isTrue();
+        ModelDefinition renamed = createNetwork("Q0", "renamed").buildDefinition();
+
+        assertThatThrownBy(() -> interlock.proposeModel(renamed))
+                .hasMessageContainingAll("'spare'", "WRONG_DEVICE_MOVED");
+
+        verifyStation();
+        interlock.approveChange(interlock.proposeModel(renamed));
+    }
+
+    /** Returns the network of {@link MovementTest} with other ids for its breakers. */
+    private static TestNetworkBuilder createNetwork(String feederBreaker, String spareBreaker) {
+        return new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addBreaker(feederBreaker, "bus", "bay", Position.CLOSED)
+                .addDisconnector("Q9", "bay", "feeder", Position.CLOSED)
+                .addBreaker(spareBreaker, "bus", "stub", Position.CLOSED)
+                .addEarthingSwitch("Q8", "feeder", Position.OPEN)
+                .addLoad("D", "feeder")
+                .addSensor("V", "feeder");
     }
 
     private void declareSetup(String gateway, boolean requireVerified, boolean shadow) {

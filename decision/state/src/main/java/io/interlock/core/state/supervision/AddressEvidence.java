@@ -74,6 +74,13 @@ public record AddressEvidence(
         });
     }
 
+    /** Removes the verification and the signatures of each point whose id matches {@code filter}. */
+    AddressEvidence withoutAttestations(Predicate<String> filter) {
+        Map<String, Attestation> remaining = new TreeMap<>(attestations);
+        remaining.keySet().removeIf(filter);
+        return new AddressEvidence(station, setups, remaining, suspicions, unconfirmedEvents);
+    }
+
     /** Adds {@code suspicion}, and discards a first signature that was given without knowing of it. */
     AddressEvidence withSuspicion(Suspicion suspicion) {
         Map<String, Attestation> remaining = new TreeMap<>(attestations);

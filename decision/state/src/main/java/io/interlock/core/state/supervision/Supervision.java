@@ -329,6 +329,7 @@ public final class Supervision {
         GridModel model = tables.grid().getModel();
         if (isModelChanged) {
             migratePoints(tables, transaction);
+            VerificationMigration.endMovedVerifications(this, tables, transaction);
             commands.getValues().stream()
                     .flatMap(List::stream)
                     .filter(command -> model.getPoints().findIndex(command.device()) == IdIndex.ABSENT)

@@ -111,7 +111,7 @@ public final class ModelMigration {
     }
 
     /** Returns the equal point of the previous model, or {@link IdIndex#ABSENT}. */
-    int getPreviousPoint(int point) {
+    public int getPreviousPoint(int point) {
         return previousPoints[point];
     }
 

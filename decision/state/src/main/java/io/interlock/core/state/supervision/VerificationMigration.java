@@ -1,0 +1,34 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.table.ModelMigration;
+import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.Transaction;
+import java.util.function.Predicate;
+
+/** Applies a model update to the verifications of addresses. */
+final class VerificationMigration {
+    private VerificationMigration() {}
+
+    /** Ends the verification of each id that may name other equipment in {@code next}, since its row still drives the previous one. */
+    static void endMovedVerifications(Supervision supervision, NetworkTables next, Transaction transaction) {
+        ModelMigration migration = transaction.findMigration();
+        if (migration == null || transaction.getFormatLevel() < ModelMigration.LOCATION_LEVEL) {
+            return;
+        }
+        Predicate<String> isMoved = id -> {
+            int point = next.grid().getModel().getPoints().findIndex(id);
+            int previousPoint = point == IdIndex.ABSENT ? IdIndex.ABSENT : migration.getPreviousPoint(point);
+            return previousPoint == IdIndex.ABSENT || !migration.isSameEquipment(previousPoint);
+        };
+        for (AddressEvidence evidence : supervision.evidence.getValues()) {
+            String station = evidence.station();
+            supervision.replaceEvidence(evidence.withoutAttestations(isMoved), next, transaction);
+            if (supervision.getAwaitedCommands(station, transaction.getLogTimeMs()).stream()
+                    .map(AwaitedCommand::device)
+                    .anyMatch(isMoved)) {
+                new AddressMonitor(supervision, next, transaction).preventVerification(station, null);
+            }
+        }
+    }
+}
