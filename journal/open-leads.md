@@ -16,3 +16,4 @@ Each came from reading, or was seen once.
 - A reload at the console's sign-in form loses the kept notices. After a key rotation, a JWT without `kid` may get 401 for 5 minutes.
 - While an inherited event log is incomplete, replies still reach the SCADA, so older events could follow them.
 - A standby without a leader does not dial a single-socket RTU while its peer is active, so the SCADA's STARTDT may not activate it.
+- `point-list generate` renames its result to `--output`, so it may replace a FIFO or symbolic link, as [downloads did](bug-download-replaces-special-file.md).
