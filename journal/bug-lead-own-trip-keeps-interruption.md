@@ -5,7 +5,7 @@
   was accepted.
 - **Cause:** A step keeps its first unresolved interruption. Only an upstream trip replaced it.
 - **Fix:** At format level 4, every trip replaces an interruption with another message. If that needed `resume`, so does the new one.
-- **Cost:** The step shows only the later cause; the journal has both movements. A repeated trip of the same breaker still keeps the first
-  interruption, which bounds the events of a chattering contact.
+- **Cost:** The step shows only the later cause; the journal has both movements. For a repeated trip of the same breaker, see
+  [the later fix](bug-lead-repeated-trip-keeps-interruption.md).
 - **Test:** `OrderCircuitTest.rejectsAResumptionThatHasNotSeenTheTripOfTheStepsOwnBreaker` failed without the fix.
 - **Rerun:** There is no script; it was not run on a real cluster.

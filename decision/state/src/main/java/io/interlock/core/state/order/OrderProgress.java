@@ -99,7 +99,7 @@ final class OrderProgress {
             String message =
                     OrderRules.describeDeparture(state, trip).message() + " This step may have closed onto a fault.";
             replaceInterruption(
-                    index, new OrderStep.Interruption(trip.wallTimeMs(), message, null, /* needsResume= */ true));
+                    index, trip, new OrderStep.Interruption(trip.wallTimeMs(), message, null, /* needsResume= */ true));
         }
     }
 
@@ -181,17 +181,22 @@ final class OrderProgress {
     private void applyDeparture(int index, Movement movement) {
         OrderStep.Interruption departure = OrderRules.describeDeparture(state, movement);
         if (isAtCircuitTripLevel && OrderRules.isTrip(state, movement)) {
-            replaceInterruption(index, departure);
+            replaceInterruption(index, movement, departure);
         } else {
             interruptStep(index, departure);
         }
     }
 
-    /** A trip replaces another unresolved cause, so that a request to resume must have seen it. It inherits needsResume. */
-    private void replaceInterruption(int index, OrderStep.Interruption trip) {
+    /**
+     * A trip replaces an unresolved interruption, so that a request to resume must have seen it. It inherits needsResume. A
+     * repeated trip does so only if the breaker's previous movement was archived, which rate-limits a chattering contact.
+     */
+    private void replaceInterruption(int index, Movement movement, OrderStep.Interruption trip) {
         OrderStep step = steps.get(index);
         OrderStep.Interruption previous = step.hasUnresolvedInterruption() ? step.interruption() : null;
-        if (previous == null || !previous.message().equals(trip.message())) {
+        if (previous == null
+                || !previous.message().equals(trip.message())
+                || (movement.omittedCount() == 0 && previous.wallTimeMs() != trip.wallTimeMs())) {
             boolean needsResume = trip.needsResume() || (previous != null && previous.needsResume());
             setStep(
                     index,
