@@ -110,8 +110,9 @@ public final class Decider {
             throw RejectedException.createConflict("A cluster that was never bootstrapped cannot be restored");
         }
         requireGreaterIncarnation(restore.incarnation());
+        Set<String> unstoredIds = Set.copyOf(ReleaseDecider.listUnstoredWithdrawals(state, archive));
         emitEntry(restore);
-        ReleaseDecider.createRestoreWithdrawal(state).ifPresent(this::emitEntry);
+        ReleaseDecider.createRestoreWithdrawal(state, unstoredIds).ifPresent(this::emitEntry);
     }
 
     /**

@@ -17,6 +17,7 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.supervision.OpenSwitches;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,16 +37,21 @@ final class ReleaseDecider {
     /**
      * Returns the entry that follows a restore, if it needs one. It withdraws the releases that remain below format level 4, and
      * each breaker that an order has yet to close: that order may have run in the lost entries, and the breaker may have tripped.
+     *
+     * @param unstoredIds the result of {@link #listUnstoredWithdrawals} before the restore, which the entry repeats
      */
-    static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state) {
+    static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state, Set<String> unstoredIds) {
         Set<String> pendingCloses = findPendingCloses(state);
         GridModel model = state.getModel();
         List<String> devices = IntStream.range(0, model.getSwitchCount())
-                .filter(device -> needsWithdrawal(state, device, pendingCloses))
+                .filter(device -> needsWithdrawal(state, device, pendingCloses)
+                        || unstoredIds.contains(model.getPoints().getId(device)))
                 .mapToObj(model.getPoints()::getId)
                 .toList();
         boolean isStored = state.getFormatLevel() >= OrderTable.EVENT_LEVEL;
-        return createWithdrawal(isStored ? null : formatRestoreRequestId(state), devices);
+        return isStored
+                ? createWithdrawal(null, null, devices)
+                : createWithdrawal(formatRestoreRequestId(state), state.getVersion(), devices);
     }
 
     /**
@@ -53,14 +59,11 @@ final class ReleaseDecider {
      * at that level.
      */
     static Optional<EntryContent.Answer> repeatRestoreWithdrawal(InterlockState state, ArchiveLookup archive) {
-        return createWithdrawal(null, listUnstoredWithdrawals(state, archive));
+        return createWithdrawal(null, null, listArchivedWithdrawals(state, archive));
     }
 
     /** Returns a sentence on why no order may close {@code device} until that entry is logged, or null if one may. */
     static @Nullable String findRestoreObstacle(InterlockState state, ArchiveLookup archive, int device) {
-        if (state.getFormatLevel() >= OrderTable.EVENT_LEVEL) {
-            return null;
-        }
         Set<String> withdrawnIds = Set.copyOf(listUnstoredWithdrawals(state, archive));
         if (withdrawnIds.isEmpty()) {
             return null;
@@ -77,30 +80,43 @@ final class ReleaseDecider {
                         .formatted(model.describePoint(withdrawn.getAsInt()), SwitchRelease.RESTORE_USER);
     }
 
-    /** Lists the breakers of such a withdrawal that an order has still to close, and that nobody has released since. */
-    private static List<String> listUnstoredWithdrawals(InterlockState state, ArchiveLookup archive) {
+    /** Lists the switches whose withdrawal by the last restore is in force, but which the format level cannot store. */
+    static List<String> listUnstoredWithdrawals(InterlockState state, ArchiveLookup archive) {
+        return state.getFormatLevel() >= OrderTable.EVENT_LEVEL ? List.of() : listArchivedWithdrawals(state, archive);
+    }
+
+    /** Lists the switches of the last restore's archived withdrawal that have neither moved nor been released since. */
+    private static List<String> listArchivedWithdrawals(InterlockState state, ArchiveLookup archive) {
         Receipt original = archive.findReceipt(SwitchRelease.RESTORE_USER, formatRestoreRequestId(state));
-        if (original == null || !(original.reply() instanceof SwitchRelease withdrawal)) {
+        if (original == null || !(original.submission().request() instanceof Request.ReleaseSwitches withdrawal)) {
             return List.of();
         }
-        Set<String> pendingCloses = findPendingCloses(state);
+        long restoreVersion = Objects.requireNonNullElse(withdrawal.networkVersion(), Long.MAX_VALUE);
         return withdrawal.devices().stream()
-                .filter(id -> {
-                    int device = state.getModel().getPoints().findIndex(id);
-                    return device != IdIndex.ABSENT
-                            && state.getModel().isSwitch(device)
-                            && !isReleased(state, device)
-                            && needsWithdrawal(state, device, pendingCloses);
-                })
+                .filter(id ->
+                        isStillWithdrawn(state, state.getModel().getPoints().findIndex(id), restoreVersion))
                 .toList();
+    }
+
+    /** {@code device} was open at {@code restoreVersion}, so any later movement implies a close, which ends the withdrawal. */
+    private static boolean isStillWithdrawn(InterlockState state, int device, long restoreVersion) {
+        if (device == IdIndex.ABSENT || !state.getModel().isSwitch(device)) {
+            return false;
+        }
+        Movement movement = state.findLastMovement(device);
+        return (movement == null || movement.networkVersion() <= restoreVersion)
+                && !OpenSwitches.hasRelease(state.getSupervision(), device)
+                && OrderRules.findRestriction(state, device) == null;
     }
 
     private static String formatRestoreRequestId(InterlockState state) {
         return "restore-" + state.getIncarnation();
     }
 
-    private static Optional<EntryContent.Answer> createWithdrawal(@Nullable String requestId, List<String> devices) {
-        Request request = new Request.ReleaseSwitches(requestId, devices, true, null, "A later trip may be lost");
+    private static Optional<EntryContent.Answer> createWithdrawal(
+            @Nullable String requestId, @Nullable Long networkVersion, List<String> devices) {
+        Request request =
+                new Request.ReleaseSwitches(requestId, devices, true, networkVersion, "A later trip may be lost");
         Receipt receipt = new Receipt(
                 new Submission(SwitchRelease.RESTORE_USER, request),
                 new SwitchRelease(SwitchRelease.RESTORE_USER, true, devices, List.of()));
@@ -131,7 +147,8 @@ final class ReleaseDecider {
                 && OrderRules.findRestriction(state, device) == null;
     }
 
-    static SwitchRelease releaseSwitches(InterlockState state, User user, Request.ReleaseSwitches request) {
+    static SwitchRelease releaseSwitches(
+            InterlockState state, ArchiveLookup archive, User user, Request.ReleaseSwitches request) {
         DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);
         int count = request.devices().size();
         if (count == 0 || count > Request.ReleaseSwitches.MAX_DEVICE_COUNT) {
@@ -144,6 +161,8 @@ final class ReleaseDecider {
         }
         long seenVersion = Objects.requireNonNullElse(request.networkVersion(), Long.MAX_VALUE);
         GridModel model = state.getModel();
+        // Without a stored withdrawal, a normally open switch that has never moved is no OpenSwitch.
+        Set<String> unstoredIds = Set.copyOf(listUnstoredWithdrawals(state, archive));
         List<String> accepted = new ArrayList<>();
         List<String> skipped = new ArrayList<>();
         for (String id : new LinkedHashSet<>(request.devices())) {
@@ -158,7 +177,7 @@ final class ReleaseDecider {
             boolean endsWithdrawal = !request.withdraw()
                     && state.getFormatLevel() >= OrderTable.CIRCUIT_TRIP_LEVEL
                     && state.getOrders().getMark(id).withdrawal() != null;
-            boolean isCurrent = (state.findOpenSwitch(device) != null || endsWithdrawal)
+            boolean isCurrent = (state.findOpenSwitch(device) != null || endsWithdrawal || unstoredIds.contains(id))
                     && (movement == null || movement.networkVersion() <= seenVersion)
                     && (request.withdraw() || state.getOrders().getMark(id).withdrawalVersion() <= seenVersion);
             (isCurrent ? accepted : skipped).add(id);

@@ -70,7 +70,7 @@ final class RequestRouter {
             case Request.AcknowledgeAlarms request ->
                 toAnswer.apply(new AlarmDecider(context).acknowledgeAlarms(user, request));
             case Request.ReleaseSwitches request ->
-                toAnswer.apply(ReleaseDecider.releaseSwitches(context.state(), user, request));
+                toAnswer.apply(ReleaseDecider.releaseSwitches(context.state(), context.archive(), user, request));
             case Request.ClearAlarm request -> toAnswer.apply(new AlarmDecider(context).clearAlarm(user, request));
             case Request.VerifyPoint request ->
                 toAnswer.apply(new CommissioningDecider(context).verifyPoint(user, request));

@@ -1,6 +1,7 @@
 package io.interlock.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AdminChange;
@@ -11,6 +12,7 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeEntryTest {
@@ -82,6 +85,56 @@ class UpgradeEntryTest {
         interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
         assertThat(((Decision) interlock.submitRequest("alice", step)).reasons())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void keepsTheWithdrawalOfARestoreAtLevel2AfterItsOrderIsCancelled(boolean isUpgraded, boolean isRestoredAgain) {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        restoreAndCancelOrder(interlock);
+        if (isUpgraded) {
+            interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        }
+        if (isRestoredAgain) {
+            interlock.getDecider().decideRestore(new EntryContent.Restore(3, "test"));
+            interlock.connectStations();
+        }
+
+        assertThatThrownBy(() -> submitClosingOrder(interlock)).hasMessageContaining("the restore");
+    }
+
+    @Test
+    void releasesANormallyOpenBreakerThatARestoreAtLevel2HasWithdrawn() {
+        TestInterlock interlock = new TestInterlock(
+                new TestNetworkBuilder()
+                        .addSource("G", "bus")
+                        .addBreaker("Q0", "bus", "bay", Position.OPEN)
+                        .buildDefinition(),
+                RuleModes.DEFAULTS,
+                2);
+        interlock.connectStations();
+        restoreAndCancelOrder(interlock);
+
+        SwitchRelease release = (SwitchRelease) interlock.submitRequest(
+                "alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+
+        assertThat(release.devices()).containsExactly("Q0");
+        assertThat(submitClosingOrder(interlock).reasons()).isEmpty();
+    }
+
+    @Test
+    void endsTheWithdrawalOfARestoreAtLevel2WhenItsBreakerHasMoved() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        restoreAndCancelOrder(interlock);
+
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.CLOSE));
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+
+        assertThatCode(() -> submitClosingOrder(interlock)).doesNotThrowAnyException();
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
     }
 
     @Test
@@ -157,6 +210,19 @@ class UpgradeEntryTest {
                 new Request.OrderRequest.CreateOrder(
                         null, "Return", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), false, List.of()));
         return order.id();
+    }
+
+    private static void restoreAndCancelOrder(TestInterlock interlock) {
+        String orderId = createClosingOrder(interlock);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        interlock.connectStations();
+        interlock.submitRequest("alice", new Request.OrderRequest.CancelOrder(null, orderId, null));
+    }
+
+    private static Decision submitClosingOrder(TestInterlock interlock) {
+        String orderId = createClosingOrder(interlock);
+        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, orderId, false));
+        return (Decision) interlock.submitRequest("alice", AbstractOrderTest.createStep(orderId, "Q0", Action.CLOSE));
     }
 
     private static Decision acknowledgeOpening(TestInterlock interlock) {

@@ -65,6 +65,11 @@ public final class OpenSwitches {
                 && supervision.findKnownValue(device, tables) != Reading.CLOSED;
     }
 
+    /** Unlike {@link #findOpenSwitch}, it also covers a normally open switch that has never moved. */
+    public static boolean hasRelease(Supervision supervision, int device) {
+        return supervision.points.getHistory(device).releasedBy() != null;
+    }
+
     private static boolean hasTripped(SwitchKind kind, PointHistory history) {
         return history.lastMovement() != null
                 && isTrip(requireNonNullElse(history.kindAtMovement(), kind), history.lastMovement());
