@@ -128,7 +128,7 @@ public sealed interface ReplicaToGateway {
 
     /**
      * The committed alarms that this gateway raised. It answers an {@link GatewayToReplica.AlarmReport}, and follows a clearing.
-     * From {@link #CLEARED_ALARM_LEVEL}, every gateway gets it after a clearing, and {@code alarms} then ends with the cleared one.
+     * From {@link #CLEARED_ALARM_LEVEL}, every gateway then gets another, whose {@code alarms} ends with the cleared one.
      */
     @SinceLevel(2)
     record ActiveAlarms(long reportId, List<Alarm> alarms) implements ReplicaToGateway {

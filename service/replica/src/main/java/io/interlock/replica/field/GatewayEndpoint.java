@@ -190,12 +190,15 @@ public final class GatewayEndpoint {
         if (effects.receipt() != null
                 && effects.receipt().reply() instanceof Alarm alarm
                 && alarm.state() == Alarm.State.CLEARED) {
-            // A gateway that has not raised the alarm yet may have its condition too.
-            boolean isBroadcast = alarm.code().isReportedByGateway()
-                    && getFormatLevel() >= ReplicaToGateway.ActiveAlarms.CLEARED_ALARM_LEVEL;
+            // A gateway of 3.1.0 takes every listed alarm for active, so it needs a list without this one.
             sessionByGateway.values().stream()
-                    .filter(session -> isBroadcast || GatewayAlarmReports.isRaisedBy(alarm, session.getGatewayId()))
-                    .forEach(session -> sendActiveAlarms(session, isBroadcast ? List.of(alarm) : List.of()));
+                    .filter(session -> GatewayAlarmReports.isRaisedBy(alarm, session.getGatewayId()))
+                    .forEach(session -> sendActiveAlarms(session, List.of()));
+            // A gateway that has not raised the alarm yet may have its condition too.
+            if (alarm.code().isReportedByGateway()
+                    && getFormatLevel() >= ReplicaToGateway.ActiveAlarms.CLEARED_ALARM_LEVEL) {
+                sessionByGateway.values().forEach(session -> sendActiveAlarms(session, List.of(alarm)));
+            }
         }
     }
 
