@@ -10,5 +10,6 @@
   refuse every command, even an opening, until they are verified anew.
 - **Open:** The id of an empty bay's breaker does not count as moved if it passes to another breaker of the same busbar, since that looks
   like the connection of the bay. It stays verified, as the rerun showed, and only the other id of a swap loses its verification.
+  `CommissioningTest.endsTheVerificationOfAnEmptyBayWhoseIdPassesToAnotherBreaker` is expected to fail (`empty-bay-id`).
 - **Test:** `CommissioningTest.endsTheVerificationsOfPointsThatAModelUpdateMoves` failed at level 4 without the fix, and passes with it.
 - **Rerun:** The id of the breaker that had a source behind it was refused with `ADDRESS_UNVERIFIED`, and an unchanged breaker stayed verified, in one run.

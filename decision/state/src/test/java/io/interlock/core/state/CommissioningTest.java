@@ -27,6 +27,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -439,6 +440,19 @@ class CommissioningTest {
                 createNetwork("spare", "Q0").addLoad("E", "stub").buildDefinition()));
 
         assertThat(String.join(" ", listVerifiedPoints())).isEqualTo(expected);
+    }
+
+    @Test
+    void endsTheVerificationOfAnEmptyBayWhoseIdPassesToAnotherBreaker() {
+        declareSetup("g1", true, false);
+        verifyStation();
+
+        interlock.approveChange(
+                interlock.proposeModel(createNetwork("spare", "Q0").buildDefinition()));
+
+        List<String> verifiedPoints = listVerifiedPoints();
+        assertThat(verifiedPoints).doesNotContain("Q0");
+        KnownBugs.expectFailure("empty-bay-id", () -> assertThat(verifiedPoints).doesNotContain("spare"));
     }
 
     @Test

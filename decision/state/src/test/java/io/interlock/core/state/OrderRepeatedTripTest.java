@@ -1,12 +1,14 @@
 package io.interlock.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.interlock.core.api.Request;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,19 @@ class OrderRepeatedTripTest extends AbstractOrderTest {
                 .count();
 
         assertThat(interruptionCount).isLessThan(30);
+    }
+
+    @Test
+    void rejectsAResumptionThatHasNotSeenATripBeyondTheRateLimit() {
+        interlock.changePoint("F0", PointValue.OPEN);
+        IntStream.range(0, 30).forEach(index -> repeatTrip("F0"));
+        var seenKey = new Request.OrderRequest.InterruptionKey(1, getInterruptionTimeMs());
+        var resumption = new Request.OrderRequest.ResumeOrder(null, orderId, "fault cleared", List.of(seenKey));
+
+        repeatTrip("F0");
+
+        Throwable rejection = catchThrowable(() -> interlock.submitRequest("alice", resumption));
+        KnownBugs.expectFailure("chatter-resume", () -> assertThat(rejection).isNotNull());
     }
 
     private void repeatTrip(String breaker) {
