@@ -9,8 +9,8 @@
   on the earth side of an earthing switch, that node must keep a direct earth.
 - **Related leads, also fixed:** Switches that shared a Ground behind a GroundingImpedance or PetersenCoil, or a node named like the earth with a
   jumper or a line within the station, became series switches without a question. They now need `kind` rows, unless the node was live.
-- **Limit:** Without a Ground on the node, any other equipment there still counts as proof of a conductor, including an earthing switch that earths
-  that node. A busbar without a Ground, an earthing impedance or an earth's name cannot be told from a real one.
+- **Limit:** Without a Ground on the node, other equipment there still counts as proof of a conductor
+  ([models-181](bug-models-181-other-equipment-hides-earth-bar.md)). A busbar without a Ground, an earthing impedance or an earth's name cannot be told from a real one.
 - **Cost:** A switch at an earthing impedance that is not live in the export, such as an open neutral disconnector, needs a `kind` row.
 - **Test:** In `SharedEarthTest`, `rejectsASeriesSwitchOnAnEarthBarWithoutAGround` (its case with a `terminal`),
   `rejectsASeriesSwitchOnTheEarthSideOfAnEarthingSwitch`, `requiresTheKindOfEachSwitchAtAnEarthingImpedance` and

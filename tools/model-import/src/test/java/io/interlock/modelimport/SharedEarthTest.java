@@ -8,6 +8,7 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.assembly.ImportWarning;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +166,41 @@ class SharedEarthTest extends ImportTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource({"grounded, Disconnector", "grounded, GroundDisconnector", "g, Disconnector", "g, GroundDisconnector"})
+    void requiresTheKindOfEachSwitchAtAnEarthBarWithASpareSwitch(String node, String classOfSpare) {
+        String xml = addEarthBarWithoutGround(node)
+                .addSwitch(classOfSpare, "Z", true, "h", node)
+                .buildXml();
+
+        assertXmlRefused(xml, "'X'", "'Y'", "kind");
+        assertEarthingSwitches(importWithOverlay(
+                xml, "kind,X,,EARTHING_SWITCH", "kind,Y,,EARTHING_SWITCH", "kind,Z,,EARTHING_SWITCH"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "grounded, EnergyConsumer",
+        "grounded, LinearShuntCompensator",
+        "grounded, PowerTransformer",
+        "g, EnergyConsumer",
+        "g, LinearShuntCompensator",
+        "g, PowerTransformer"
+    })
+    void requiresTheKindOfEachSwitchAtAnEarthBarWithOtherEquipment(String node, String className) {
+        String[] nodes = className.equals("PowerTransformer") ? new String[] {"b2", node} : new String[] {node};
+        String xml = addEarthBarWithoutGround(node)
+                .addEquipment(className, "F", nodes)
+                .buildXml();
+
+        Switch device = getSwitch(importWithOverlay(xml, ""), "X");
+
+        KnownBugs.expectFailure(
+                "models-181",
+                () -> assertThat(device.kind() == SwitchKind.EARTHING_SWITCH || device.kindUnconfirmed())
+                        .isTrue());
+    }
+
+    @ParameterizedTest
     @CsvSource({"Jumper, grounded", "Jumper, h", "ACLineSegment, grounded", "ACLineSegment, h"})
     void requiresTheKindOfEachSwitchAtANamedEarthWithAStrap(String className, String node) {
         document.addSwitch("Disconnector", "X", true, "a2", node).addSwitch("Disconnector", "Y", true, node, "a3");
@@ -274,6 +310,16 @@ class SharedEarthTest extends ImportTestBase {
                 .extracting(Switch::kind, Switch::node1, Switch::kindUnconfirmed)
                 .containsExactly(
                         tuple(SwitchKind.EARTHING_SWITCH, "a2", false), tuple(SwitchKind.EARTHING_SWITCH, "a3", false));
+    }
+
+    /** Connects X and Y to {@code node}, and earths it through an impedance unless it is named like the earth. */
+    private CimDocumentBuilder addEarthBarWithoutGround(String node) {
+        if (!node.equals("grounded")) {
+            document.addEquipment("GroundingImpedance", "R", node, "grounded")
+                    .addEquipment("Ground", "earth", "grounded");
+        }
+        return document.addSwitch("Disconnector", "X", true, "a2", node)
+                .addSwitch("Disconnector", "Y", true, node, "a3");
     }
 
     private void addAttachment(Attachment attachment) {

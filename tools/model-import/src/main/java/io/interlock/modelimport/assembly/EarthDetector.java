@@ -92,10 +92,11 @@ final class EarthDetector {
         return isEarthed ? Evidence.EARTHED_JUNCTION : Evidence.NAMED_JUNCTION;
     }
 
+    /** A one-terminal earthing switch proves no conductor: it may be a spare whose dead end was taken for its earth side. */
     private boolean mayBeEarthBar(String node) {
         return !liveNodes.contains(node)
                 && graph.getConductors(node).stream()
-                        .allMatch(item -> item.isSeriesSwitch()
+                        .allMatch(item -> item.role().isSwitch()
                                 || item.role() == EquipmentRole.BUSBAR
                                 || isEarthingImpedance(item)
                                 || isStrap(item));
