@@ -37,6 +37,7 @@ final class TelemetryFilter {
     private final InterlockState state;
     private final TelemetryProgress progress;
     private final Set<String> dueSnapshots;
+    private final Set<String> polledStations;
     private final Map<String, DeferredSnapshot> deferredSnapshots;
     private final IdIndex stationIds;
     private final StationTable stations;
@@ -69,6 +70,7 @@ final class TelemetryFilter {
         this.state = state;
         this.progress = progress;
         dueSnapshots = progress.getDueSnapshots(gateway);
+        polledStations = progress.getPolledStations(gateway);
         deferredSnapshots = progress.getDeferredSnapshots(gateway);
         this.gateway = gateway;
 
@@ -84,6 +86,7 @@ final class TelemetryFilter {
         for (StationReport report : batch.standbyReports()) {
             if (stationIds.findIndex(report.station()) != IdIndex.ABSENT && trimmer.isWellFormed(report)) {
                 StreamMerger merger = progress.getMerger(report.station());
+                polledStations.add(report.station());
                 merger.addStandbyReport(gateway, report, logTimeMs);
                 progress.getTakeoverEvidence(report.station()).addReport(gateway, report, logTimeMs);
                 merger.drainCursors(movementCursors);
@@ -157,10 +160,19 @@ final class TelemetryFilter {
                         .mapToObj(stationIds::getId)
                         .filter(station -> !linksUp.contains(station))
                 : batch.linksDown().stream();
-        emitEntry(selectByLink(linksUp.stream(), false), selectByLink(linksDown, true));
+        List<String> lostLinks = selectByLink(linksDown, true);
+        for (String station : lostLinks) {
+            // A station may have sent an event to the standby only. A gap in the followed stream shows when it resumes.
+            StationStream stream = stations.getStream(stationIds.requireIndex(station));
+            if (polledStations.remove(station) && !gateway.equals(stream.activeGateway())) {
+                stationsWithGap.add(station);
+            }
+        }
+        emitEntry(selectByLink(linksUp.stream(), false), lostLinks);
     }
 
     private void addPrivateReport(int station, StationReport report) {
+        polledStations.add(report.station());
         StationStream stream = stations.getStream(station);
         boolean hasGap = hasGap(stream, report);
         StreamMerger merger = progress.getMerger(report.station());

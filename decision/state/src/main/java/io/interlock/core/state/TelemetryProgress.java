@@ -23,6 +23,7 @@ final class TelemetryProgress {
     private final Map<String, Map<String, DeferredSnapshot>> deferredSnapshotsByGateway = new HashMap<>();
     private final Map<String, BridgedGap> gapsByStation = new HashMap<>();
     private final Map<String, Set<StreamMerger>> unloggedMergersByGateway = new HashMap<>();
+    private final Map<String, Set<String>> polledStationsByGateway = new HashMap<>();
 
     /** At the start of the term. Only a snapshot clears such a device. */
     private final List<String> stationsWithPendingDevices;
@@ -33,12 +34,24 @@ final class TelemetryProgress {
     TelemetryProgress(InterlockState state, StreamMerger.TermStart termStart) {
         this.state = state;
         this.termStart = termStart;
-        stationsWithPendingDevices = state.isBootstrapped()
-                ? state.getStationLinks().stream()
-                        .filter(link -> !link.pendingDevices().isEmpty())
-                        .map(StationLink::station)
-                        .toList()
-                : List.of();
+        List<StationLink> links = state.isBootstrapped() ? state.getStationLinks() : List.of();
+        stationsWithPendingDevices = links.stream()
+                .filter(link -> !link.pendingDevices().isEmpty())
+                .map(StationLink::station)
+                .toList();
+        for (StationLink link : links) {
+            if (link.activeGateway() != null) {
+                link.gateways().forEach(gateway -> getPolledStations(gateway).add(link.station()));
+            }
+        }
+    }
+
+    /**
+     * Returns the mutable set of the IEC 104 stations that {@code gateway} has reported on its current link. The log does not
+     * show whether a standby polls, so the set includes the links from before this term.
+     */
+    Set<String> getPolledStations(String gateway) {
+        return polledStationsByGateway.computeIfAbsent(gateway, absent -> new HashSet<>());
     }
 
     /** {@code station} must be in the model. */

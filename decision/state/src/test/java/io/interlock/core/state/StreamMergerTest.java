@@ -301,6 +301,48 @@ class StreamMergerTest {
         assertThat(hasUnreleasedTrip()).isFalse();
     }
 
+    /** The station may have sent a reclose and a second trip to the standby only. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void endsAReleaseIfAPollingStandbyLosesItsLink(boolean hasNewLeader, boolean isFollowedDisconnected) {
+        first.addMovement(PointValue.OPEN).sendChanges();
+        pollStation(3_000, first, second);
+        releaseBreaker();
+        if (hasNewLeader) {
+            interlock.startTerm(0);
+        }
+        if (isFollowedDisconnected) {
+            interlock.disconnectStation("g1", "A");
+        }
+        assertThat(hasUnreleasedTrip()).isFalse();
+
+        interlock.disconnectStation("g2", "A");
+        first.sendSnapshot();
+        assertThat(hasUnreleasedTrip()).isTrue();
+    }
+
+    /** With a single active connection, the standby has a link but no stream. */
+    @Test
+    void keepsAReleaseIfAStandbyWithoutAStreamLosesItsLink() {
+        interlock.disconnectStation("g2", "A");
+        interlock.getDecider().decideTelemetry(new TelemetryBatch("g2", List.of(), List.of("A"), List.of(), false));
+        first.addMovement(PointValue.OPEN).sendChanges();
+        releaseBreaker();
+
+        interlock.disconnectStation("g2", "A");
+        assertThat(hasUnreleasedTrip()).isFalse();
+    }
+
+    @Test
+    void keepsAReleaseIfTheFollowedGatewayReconnectsWithoutAGap() {
+        first.addMovement(PointValue.OPEN).sendChanges();
+        releaseBreaker();
+
+        interlock.disconnectStation("g1", "A");
+        first.sendSnapshot();
+        assertThat(hasUnreleasedTrip()).isFalse();
+    }
+
     @Test
     void recordsATripInABacklogThatBeganInAnEarlierTerm() {
         first.addMovement(PointValue.OPEN).sendChanges();
