@@ -13,6 +13,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
@@ -201,6 +202,40 @@ class ProxyTransparencyTest extends AbstractProxyTest {
         runForMs(3_000);
 
         assertThat(scada.received).containsExactly("01010200050070000000");
+    }
+
+    /** The cache lags by 5 s, and the events are 3 s apart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cachedReplyDoesNotRevertAnEventThatPrecedesAReconnection(boolean reconnects) throws IOException {
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
+        startProxy("");
+        sendRequest(INTERROGATION);
+        outstation.active.sendAsdu("0101 0300 0500 700000 01");
+        runForMs(3_000);
+        outstation.active.sendAsdu("0101 0300 0500 700000 00");
+        runForMs(1_000);
+        if (reconnects) {
+            scada.connection.close("reconnecting");
+            scada = connectMaster(getLink().activeGateway());
+        }
+        scada.sendAsdu(INTERROGATION);
+        runForMs(1_000);
+        assertThat(scada.received).contains("01011400050070000000");
+        scada.received.clear();
+
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 01");
+        runForMs(3_000);
+        outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
+        runForMs(15_000);
+
+        if (reconnects) {
+            KnownBugs.expectFailure(
+                    "proxy-170", () -> assertThat(scada.received).isEmpty());
+            assertThat(scada.received).last().isEqualTo("01010200050070000000");
+        } else {
+            assertThat(scada.received).isEmpty();
+        }
     }
 
     @Test
