@@ -12,5 +12,4 @@
 - **Test:** `Iec104PollTest.keepsItsOwnEventIfAnotherGatewayWithdrawsIt` failed in three of four cases without the fix. It replaces a test that
   required the discarding. `PollingGatewaysTest.clearingDiscardsTheEventOfAGatewayThatHasNotRaisedTheAlarmYet` fails without the leader's message.
 - **Rerun:** The script dispatched before the fix. With it, both stations refused in two runs, and in one with a cache of 14 s.
-- **Not changed:** A withdrawal still ends an adopted event, and any event of a gateway without a connection to the station. Only the other gateway
-  can tell those that the switch has moved on, so keeping them could leave a switch unknown after a link failed during its travel.
+- **Remainder:** field-172 covers adopted events, and those of a gateway without a connection to the station.

@@ -43,6 +43,9 @@ final class StationMonitor {
     /** The default t1, after which a station closes a connection whose events the gateway has not read. */
     private static final long MAX_GATEWAY_LAG_NS = SECONDS.toNanos(15);
 
+    /** Replies that overtake the other gateway's report of a later event contradict an adopted one for less than this. */
+    private static final long MIN_LASTING_CONTRADICTION_NS = MILLISECONDS.toNanos(500);
+
     /** Limits the reports that a chattering contact can cause. */
     private static final long MIN_PUBLICATION_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
@@ -62,6 +65,9 @@ final class StationMonitor {
 
     /** The events that were adopted from announcements since the last report of the leader or start of a connection. */
     private final Set<UnconfirmedEvent> announcedEvents = new HashSet<>();
+
+    /** The events that were reported again after a withdrawal, since the last connection ended. */
+    private final Set<UnconfirmedEvent> repeatedEvents = new HashSet<>();
 
     private List<ObjectEvent> publishedEvents = List.of();
     private List<ObjectEvent> otherGatewayEvents = List.of();
@@ -157,6 +163,7 @@ final class StationMonitor {
         changeTimesNs.clear();
         events.values().forEach(UnconfirmedEvent::discardUnlessChange);
         if (readings != null) {
+            repeatedEvents.clear();
             readings = null;
             publishEvents();
         }
@@ -192,6 +199,17 @@ final class StationMonitor {
 
     boolean hasUnconfirmedChange() {
         return events.values().stream().anyMatch(UnconfirmedEvent::isChange);
+    }
+
+    /** Returns true if another gateway polls the station, has a leader, and reports all unconfirmed changes. */
+    boolean areChangesReportedByPeer() {
+        List<ObjectEvent> peerEvents = reporter.findPeerEvents(station.getId());
+        if (peerEvents == null || station.settings().usesSingleActiveConnection()) {
+            return false;
+        }
+        Map<UnconfirmedEvent, Integer> values = indexValues(filterKnownEvents(peerEvents));
+        return events.values().stream()
+                .allMatch(event -> !event.isChange() || Objects.equals(values.get(event), event.getRawValue()));
     }
 
     /** Shares {@code event} before the next poll ends, because this gateway may fail by then. */
@@ -258,9 +276,7 @@ final class StationMonitor {
 
     private void adoptEvents(ReplicaToGateway.UnconfirmedEvents received) {
         List<ObjectEvent> previous = otherGatewayEvents;
-        otherGatewayEvents = received.events().stream()
-                .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
-                .toList();
+        otherGatewayEvents = filterKnownEvents(received.events());
         // The leader retains only the latest report for gateways that connect later.
         isPublicationSuperseded = true;
         if (!received.isReplay()) {
@@ -271,8 +287,14 @@ final class StationMonitor {
         boolean isOnlyReceiver = station.settings().usesSingleActiveConnection();
         Map<UnconfirmedEvent, Integer> delayedValues = indexValues(
                 otherGatewayEvents.stream().filter(ObjectEvent::mayBeOutdated).toList());
+        boolean mustRepeatEvents = false;
         for (UnconfirmedEvent event : events.values()) {
             Integer value = values.get(event);
+            if (value == null && !isOnlyReceiver && survivesWithdrawal(event)) {
+                // No poll repeats it. Each repetition that the other gateway confirms causes another withdrawal.
+                mustRepeatEvents |= readings == null && !received.isReplay() && repeatedEvents.add(event);
+                continue;
+            }
             boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
             // For a single active connection the leader orders the reports, so only its replay can lack an event.
             // Otherwise a withdrawal proves nothing: a resumed gateway reports from the old messages that it reads.
@@ -286,12 +308,25 @@ final class StationMonitor {
                     ? !changeTimesNs.containsKey(event) && (value != null || !received.isReplay())
                     : !hasOwnEvent && (value != null || wasReported)) {
                 event.adoptChange(value);
+                if (received.isReplay()) {
+                    event.markReplayed();
+                }
                 if (readings != null && value != null) {
                     readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());
                 }
             }
         }
+        if (mustRepeatEvents) {
+            logEvents();
+        }
         updateAlarm();
+    }
+
+    /** Returns true if {@code event} stands although another polling gateway, which may have been paused, reports without it. */
+    private boolean survivesWithdrawal(UnconfirmedEvent event) {
+        return event.isChange()
+                && ((event.isAdopted() ? event.isReplayed() : !event.isDelayed())
+                        || event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= MIN_LASTING_CONTRADICTION_NS);
     }
 
     /** Without a leader, nothing orders the gateways' events. This gateway therefore keeps its own. */
@@ -343,6 +378,12 @@ final class StationMonitor {
                 && (isOtherValueOld
                         || (otherValue == null && !event.isAdopted())
                         || loop.getMonotonicTimeNs() - changeTimeNs < MAX_GATEWAY_LAG_NS);
+    }
+
+    private List<ObjectEvent> filterKnownEvents(List<ObjectEvent> objectEvents) {
+        return objectEvents.stream()
+                .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
+                .toList();
     }
 
     private Map<UnconfirmedEvent, Integer> indexValues(List<ObjectEvent> objectEvents) {

@@ -12,6 +12,7 @@ final class UnconfirmedEvent {
     private boolean isChange;
     private boolean isAdopted;
     private boolean isDelayed;
+    private boolean isReplayed;
     private boolean isContradicted;
     private long contradictedSinceNs;
 
@@ -56,6 +57,7 @@ final class UnconfirmedEvent {
         isChange = newIsChange;
         isAdopted = false;
         isDelayed = false;
+        isReplayed = false;
         isPresent = true;
         rawValue = newRawValue;
         isContradicted = false;
@@ -75,6 +77,15 @@ final class UnconfirmedEvent {
 
     boolean isDelayed() {
         return isDelayed;
+    }
+
+    /** Records that the leader had retained the event, which an earlier instance of this gateway may have received. */
+    void markReplayed() {
+        isReplayed = true;
+    }
+
+    boolean isReplayed() {
+        return isReplayed;
     }
 
     /** Call it when later events may be lost. An event that only repeats a reply is no evidence of a stale cache. */

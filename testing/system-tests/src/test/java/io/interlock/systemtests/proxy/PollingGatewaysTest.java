@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Both gateways poll an outstation whose replies may contradict its events. */
 class PollingGatewaysTest extends AbstractOutstationTest {
     private static final String EARTH_CLOSED = "0301 0300 0500 030000 02";
+    private static final String SPARE_CLOSED = "0301 0300 0500 010000 02";
 
     private String followed = "";
     private String standby = "";
@@ -113,6 +114,96 @@ class PollingGatewaysTest extends AbstractOutstationTest {
 
         assertThat(findAlarm()).isNull();
         assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
+    }
+
+    @Test
+    void receivesASecondEventWhileItIsCutOffFromTheReplicas() {
+        partitionFromReplicas(standby);
+        runForMs(5_000);
+        outstation.findSession(standby).sendAsdu(SPARE_CLOSED);
+        runForMs(3_000);
+
+        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        runForMs(1_500);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsItsEventIfAGatewayResumesWhileItIsDisconnected(boolean isResumedGatewayFirst) {
+        closeEarthDuringPause();
+        world.partition(followed, "rtu");
+        outstation.closesNewConnections = true;
+        outstation.closeConnections();
+        runForMs(20_000);
+
+        resumeStandby();
+        outstation.closesNewConnections = false;
+        if (!isResumedGatewayFirst) {
+            world.heal();
+            world.partition(standby, "rtu");
+        }
+
+        assertEarthIsNeverOpen();
+    }
+
+    @Test
+    void keepsAnAdoptedEventIfAGatewayResumesAfterItsRestart() {
+        closeEarthDuringPause();
+        restartFollowedGateway();
+        runForMs(5_000);
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+
+        resumeStandby();
+
+        assertEarthIsNeverOpen();
+    }
+
+    @Test
+    void keepsAnAdoptedEventIfAGatewayResumesBeforeItsFirstPoll() {
+        closeEarthDuringPause();
+        outstation.closesNewConnections = true;
+        outstation.closeConnections();
+        restartFollowedGateway();
+        runForMs(5_000);
+
+        resumeStandby();
+        world.partition(standby, "rtu");
+        outstation.closesNewConnections = false;
+
+        assertEarthIsNeverOpen();
+    }
+
+    /** The standby has an unconfirmed event from before its pause, and misses that of the earth. */
+    private void closeEarthDuringPause() {
+        outstation.findSession(standby).sendAsdu(SPARE_CLOSED);
+        runForMs(100);
+        gateways.get(standby).pause();
+        outstation.findSession(standby).sendAsdu("0301 0300 0500 020000 01");
+        runForMs(25_000);
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        runForMs(4_000);
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+    }
+
+    private void restartFollowedGateway() {
+        gateways.get(followed).kill();
+        startGateway(followed);
+    }
+
+    private void resumeStandby() {
+        gateways.get(standby).resume();
+        runForMs(2_000);
+    }
+
+    private void assertEarthIsNeverOpen() {
+        for (int step = 0; step < 2_000; step++) {
+            runForMs(10);
+            assertThat(getEarthReading()).isNotEqualTo(Reading.OPEN);
+        }
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
     }
 
     private void partitionFromReplicas(String gateway) {

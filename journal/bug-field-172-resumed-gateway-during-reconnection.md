@@ -1,0 +1,16 @@
+# field-172: A resumed gateway ended the event of a disconnected or restarted one
+
+- **Found by:** The model-run test of the field, as a remainder of field-152.
+- **Symptom:** Both gateways polled an RTU with stale replies. One resumed from a pause while the other had no connection to the RTU, or after
+  the other had restarted. A closed earth then read OPEN, and a disconnector was dispatched onto it.
+- **Cause:** A report lists all events of a station, so the outdated report of a resumed gateway withdraws every later event. The receiver
+  kept an event only if it had received it itself and had a connection.
+- **Fix:** A polling gateway also keeps its own event while it is disconnected, one from the leader's replay, and any that replies have
+  contradicted for 500 ms. Without a connection it reports the event again at once, one time, so that the leader and the other gateway have it.
+- **Cost:** If the switch moves on and this gateway learns of no later event, the point is unknown until the alarm is cleared. No message has changed.
+- **Test:** In `PollingGatewaysTest`, `keepsItsEventIfAGatewayResumesWhileItIsDisconnected` (one of two cases),
+  `keepsAnAdoptedEventIfAGatewayResumesAfterItsRestart` and `keepsAnAdoptedEventIfAGatewayResumesBeforeItsFirstPoll` failed without the fix.
+- **Rerun:** All five stations refused, in one run with the reconnection and one with the restart. The script of field-17 still holds.
+- **Not changed:** Within 500 ms of the first contradicting reply, or before it, a withdrawal still ends an event that the other gateway reported.
+  At a disconnected gateway it also ends one that was read late, from a backlog or after a pause. Those are often outdated, and keeping them would
+  leave settled switches unknown.
