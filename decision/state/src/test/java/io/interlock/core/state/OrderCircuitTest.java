@@ -21,6 +21,7 @@ import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.testing.KnownBugs;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -379,6 +380,112 @@ class OrderCircuitTest extends AbstractOrderTest {
 
         interlock.changePoint("C2", PointValue.OPEN);
         assertThat(getOrder(id).stopReason()).contains("C2 at A tripped");
+    }
+
+    @Test
+    void continuesAfterBothEndsOfAParallelCircuitTripInOneEntry() {
+        String id = startOrderBehindParallelCircuits();
+
+        tripInOneEntry("A1", "B1");
+
+        assertThat(getOrder(id).stopReason()).isNull();
+    }
+
+    @Test
+    void stopsAfterAllEndsOfParallelCircuitsTripInOneEntry() {
+        String id = startOrderBehindParallelCircuits();
+
+        tripInOneEntry("A1", "B1", "A2", "B2");
+
+        assertThat(getOrder(id).stopReason()).contains("B1 at A tripped");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bus3, DEAD", "bus2, DEAD", "bus2, LIVE"})
+    void stopsAtAnInfeedTripBehindACouplerOfBadQuality(String tieBus, PointValue sensorValue) {
+        String id = startOrderBehindUncertainCoupler(tieBus, sensorValue);
+
+        interlock.changePoint("C", PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).contains("C at A tripped");
+    }
+
+    @Test
+    void stopsAtAnInfeedTripBehindACouplerOfBadQualityIfTheSensorReportsLate() {
+        String id = startOrderBehindUncertainCoupler("bus3", PointValue.LIVE);
+
+        interlock.changePoint("C", PointValue.OPEN);
+        interlock.changePoint("V", PointValue.DEAD);
+
+        KnownBugs.expectFailure(
+                "field-151", () -> assertThat(getOrder(id).stopReason()).isNotNull());
+    }
+
+    @Test
+    void continuesAfterTheTripOfAFeederBesideACouplerOfBadQuality() {
+        String id = startOrderBehindUncertainCoupler("bus3", PointValue.DEAD);
+
+        interlock.changePoint("F1", PointValue.OPEN);
+
+        assertThat(getOrder(id).stopReason()).isNull();
+    }
+
+    /** The circuits A1-B1 and A2-B2 supply bus2, which has a tie line. The order has closed the feeder F0 of bus2. */
+    private String startOrderBehindParallelCircuits() {
+        TestNetworkBuilder network = new TestNetworkBuilder()
+                .addSource("G", "bus1")
+                .addBreaker("T0", "bus2", "tie", Position.CLOSED)
+                .addSource("neighbor", "tie")
+                .addBreaker("F0", "bus2", "feeder", Position.OPEN)
+                .addBreaker("X0", "x1", "x2", Position.OPEN);
+        for (int number = 1; number <= 2; number++) {
+            network.addBreaker("A" + number, "bus1", "a" + number, Position.CLOSED)
+                    .addBreaker("B" + number, "bus2", "b" + number, Position.CLOSED)
+                    .addLine("L" + number, "a" + number, "b" + number);
+        }
+        interlock = new TestInterlock(network.buildDefinition());
+        String id = startClosing("F0", "X0");
+        interlock.changePoint("F0", PointValue.CLOSED);
+        return id;
+    }
+
+    /** C supplies bus2, which the coupler K of bad quality joins to bus3. The order has closed the feeder F0 of bus3. */
+    private String startOrderBehindUncertainCoupler(String tieBus, PointValue sensorValue) {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus1")
+                .addBreaker("C", "bus1", "bus2", Position.CLOSED)
+                .addBreaker("K", "bus2", "bus3", Position.CLOSED)
+                .addBreaker("T0", tieBus, "tie", Position.CLOSED)
+                .addSource("neighbor", "tie")
+                .addSensor("V", "tie")
+                .addBreaker("F0", "bus3", "feeder0", Position.OPEN)
+                .addBreaker("F1", "bus2", "feeder1", Position.CLOSED)
+                .addBreaker("X0", "x1", "x2", Position.OPEN)
+                .buildDefinition());
+        interlock.changePoint("V", sensorValue);
+        String id = startClosing("F0", "X0");
+        interlock.changePoint("F0", PointValue.CLOSED);
+        interlock.changePoint("K", PointValue.BAD_QUALITY);
+        return id;
+    }
+
+    private void tripInOneEntry(String... breakers) {
+        StationReport first = interlock.createChangeReport(breakers[0], PointValue.OPEN);
+        List<StationReport.PointChange> changes = IntStream.range(0, breakers.length)
+                .mapToObj(index ->
+                        new StationReport.PointChange(first.toSequence() + index, breakers[index], PointValue.OPEN))
+                .toList();
+        interlock.sendReports(
+                "g1",
+                new StationReport(
+                        first.station(),
+                        first.epoch(),
+                        first.fromSequence(),
+                        changes.getLast().sequence(),
+                        null,
+                        changes,
+                        List.of(),
+                        first.watermark()));
     }
 
     /** C supplies bus2, which has the feeder F0 and {@code tieCount} tie lines. The order has closed T0, the breaker of the first. */

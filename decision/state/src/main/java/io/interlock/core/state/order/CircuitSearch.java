@@ -103,19 +103,40 @@ public final class CircuitSearch {
         IntPredicate isCertain = device -> isClosed(device) && !openBreakers.contains(device);
         IntSet searchedNodes = new IntOpenHashSet();
         SeparatedRegions separatedRegions = new SeparatedRegions(openBreakers, isCertain);
+        BitSet sourcelessNodes = new BitSet();
         List<BitSet> switchesByBreaker = new ArrayList<>();
         for (int index = 0; index < breakers.size(); index++) {
             BitSet switches = new BitSet();
-            int breaker = breakers.getInt(index);
-            regions.collectNodes(getTerminals(breaker), true, switches::set);
-            getTerminals(breaker)
-                    .flatMap(terminal -> IntStream.concat(
-                            findDeadSourceRegion(terminal, isCertain, searchedNodes)
-                                    .intStream(),
-                            separatedRegions.takeRegion(breaker, terminal).intStream()))
-                    .flatMap(this::getSwitches)
-                    .filter(device -> mayConduct(device) && !openBreakers.contains(device))
-                    .forEach(switches::set);
+            // The loss of supply spreads from the breaker across each switch of uncertain position.
+            IntList queue = IntArrayList.of(breakers.getInt(index));
+            IntConsumer switchConsumer = device -> {
+                if (!switches.get(device) && !isClosed(device)) {
+                    queue.add(device);
+                }
+                switches.set(device);
+            };
+            for (int position = 0; position < queue.size(); position++) {
+                int device = queue.getInt(position);
+                if (getTerminals(device).allMatch(sourcelessNodes::get)) {
+                    continue;
+                }
+                boolean isTripped = openBreakers.contains(device);
+                regions.collectNodes(getTerminals(device), isTripped, switchConsumer)
+                        .forEach(sourcelessNodes::set);
+                getTerminals(device)
+                        .filter(terminal -> !sourcelessNodes.get(terminal))
+                        .flatMap(terminal -> IntStream.concat(
+                                findDeadSourceRegion(terminal, isCertain, searchedNodes)
+                                        .intStream(),
+                                isTripped
+                                        ? separatedRegions
+                                                .takeRegion(device, terminal)
+                                                .intStream()
+                                        : IntStream.empty()))
+                        .flatMap(this::getSwitches)
+                        .filter(other -> mayConduct(other) && !openBreakers.contains(other))
+                        .forEach(switchConsumer);
+            }
             switchesByBreaker.add(switches);
         }
         return switchesByBreaker;
@@ -132,29 +153,46 @@ public final class CircuitSearch {
         /** Empty for a node whose region has no source, has too many, or was taken. */
         private final Int2ObjectMap<IntSet> regionByNode = new Int2ObjectOpenHashMap<>();
 
+        /** The nodes that only one region may have supplied. No other region with a source adjoins them, so one search suffices. */
+        private final IntSet dependentNodes = new IntOpenHashSet();
+
         SeparatedRegions(IntSet openBreakers, IntPredicate isCertain) {
             this.openBreakers = openBreakers;
             this.isCertain = isCertain;
         }
 
-        /** Returns the region of {@code terminal} if {@code breaker} may have supplied it, and no earlier call has returned it. */
+        /**
+         * Returns the region of {@code terminal} if {@code breaker} may have supplied it from a source outside it, and no earlier call has
+         * returned it.
+         */
         IntSet takeRegion(int breaker, int terminal) {
             if (!regionByNode.containsKey(terminal)) {
                 searchRegion(terminal);
             }
             IntSet region = regionByNode.get(terminal);
             int otherTerminal = getOtherTerminal(breaker, terminal);
-            if (region.isEmpty()
-                    || region.contains(otherTerminal)
-                    || !searchNodes(
-                            otherTerminal,
-                            device -> device != breaker && (mayConduct(device) || openBreakers.contains(device)),
-                            isSupplied,
-                            new IntOpenHashSet())) {
+            if (region.isEmpty() || region.contains(otherTerminal) || !reachesOtherSource(otherTerminal, region)) {
                 return IntSet.of();
             }
             region.forEach(node -> regionByNode.put(node, IntSet.of()));
             return region;
+        }
+
+        /** Returns whether {@code start} may have reached a source before the trip, without passing through {@code region}. */
+        private boolean reachesOtherSource(int start, IntSet region) {
+            IntSet nodes = new IntOpenHashSet();
+            boolean isFound = !dependentNodes.contains(start)
+                    && searchNodes(
+                            start,
+                            device -> (mayConduct(device) || openBreakers.contains(device))
+                                    && !region.contains(model.getNode1(device))
+                                    && !region.contains(model.getNode2(device)),
+                            isSupplied,
+                            nodes);
+            if (!isFound) {
+                dependentNodes.addAll(nodes);
+            }
+            return isFound;
         }
 
         private void searchRegion(int start) {
