@@ -98,6 +98,7 @@ class OverlayTest extends ImportTestBase {
             keep,A.wire,,maybe              | expected yes, no
             keep,A.wire,closed_link,yes     | either "id" or "class"
             keep,A.wire,,yes,1              | "terminal" must be empty
+            kind,A Q0/1,,earthing_switch,1  | "terminal" must be empty for kind
             external_network,G,,No          | expected the name of a network
             customer,D,,yes;customer,D,,no  | contradicts line 2
             external_network,G,,NULL        | expected the name of a network
