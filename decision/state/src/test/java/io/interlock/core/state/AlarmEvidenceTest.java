@@ -134,13 +134,7 @@ class AlarmEvidenceTest {
 
     @Test
     void raisesAClearedEarthAlarmAgainWhenItsTieLineTurnsLive() {
-        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
-        interlock.changePoint("V", PointValue.DEAD);
-        interlock.changePoint("V2", PointValue.DEAD);
-        changeAndScan("Q8", PointValue.CLOSED);
-        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
-        scanGrid();
-        assertThat(listActiveCodes()).doesNotContain(AlarmCode.EARTHED_SECTION_LIVE);
+        earthTieLineAndClearAlarm(PointValue.DEAD);
 
         changeAndScan("V", PointValue.LIVE);
 
@@ -149,13 +143,7 @@ class AlarmEvidenceTest {
 
     @Test
     void raisesAClearedEarthAlarmOnceWhenTheUnknownSensorOfItsTieLineTurnsLive() {
-        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
-        interlock.changePoint("V", PointValue.BAD_QUALITY);
-        interlock.changePoint("V2", PointValue.BAD_QUALITY);
-        changeAndScan("Q8", PointValue.CLOSED);
-        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
-        scanGrid();
-        assertThat(listActiveCodes()).doesNotContain(AlarmCode.EARTHED_SECTION_LIVE);
+        earthTieLineAndClearAlarm(PointValue.BAD_QUALITY);
 
         changeAndScan("V", PointValue.LIVE);
         assertThat(listActiveCodes()).contains(AlarmCode.EARTHED_SECTION_LIVE);
@@ -369,6 +357,16 @@ class AlarmEvidenceTest {
         runScans(9, "A");
 
         assertThat(interlock.getState().findAlarm(AlarmCode.LINK_LOST, "A")).isNotNull();
+    }
+
+    private void earthTieLineAndClearAlarm(PointValue sensorValue) {
+        interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());
+        interlock.changePoint("V", sensorValue);
+        interlock.changePoint("V2", sensorValue);
+        changeAndScan("Q8", PointValue.CLOSED);
+        clearAlarm(AlarmCode.EARTHED_SECTION_LIVE);
+        scanGrid();
+        assertThat(listActiveCodes()).doesNotContain(AlarmCode.EARTHED_SECTION_LIVE);
     }
 
     private void clearAlarm(AlarmCode code) {
