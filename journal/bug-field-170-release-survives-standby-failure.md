@@ -11,5 +11,6 @@
 - **Tests:** `StreamMergerTest.endsAReleaseIfAPollingStandbyLosesItsLink` failed without the fix in its 3 cases. Two controls keep the release: a standby
   without a stream, and a followed gateway that reconnects without a gap.
 - **Rerun:** On a real cluster the release ended, and the order sent no command, in one run. The control held too.
-- **Limits, from reading:** The release holds while the standby hangs, until its link is logged as lost. It also holds if the standby restarts and
+- **Still open:** The release holds while the standby hangs, until its link is logged as lost. It also holds if the standby restarts and
   reconnects while there is no leader, so that no loss is logged.
+  `StreamMergerTest.endsAReleaseIfAStandbyFailsWithoutALoggedLossOfItsLink` shows both cases, and is expected to fail. Neither was run on a real cluster.

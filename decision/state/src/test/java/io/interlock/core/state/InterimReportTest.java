@@ -11,6 +11,7 @@ import io.interlock.core.api.telemetry.StationReport.PointChange;
 import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
@@ -66,6 +67,11 @@ class InterimReportTest extends AbstractOrderTest {
 
         assertThat(interlock.getState().findOpenSwitch(0).isUnreleasedTrip()).isTrue();
         assertThat(getOrder(orderId).completedStepCount()).isZero();
+        assertThat(StateFixtures.listMovements(interlock)).containsExactly(Action.OPEN);
+        assertThat(getOrder(orderId).stopReason()).isNull();
+        Request.Command step = createStep(orderId, "Q1", Action.CLOSE);
+        assertRejected("alice", step, "release");
+        assertThat(interlock.getFieldCommands()).isEmpty();
     }
 
     @Test
@@ -73,6 +79,8 @@ class InterimReportTest extends AbstractOrderTest {
         finishTakeover(PointValue.CLOSED, PointValue.OPEN);
 
         assertThat(interlock.getState().findOpenSwitch(0).isUnreleasedTrip()).isTrue();
+        assertThat(StateFixtures.listMovements(interlock)).containsExactly(Action.OPEN, Action.CLOSE, Action.OPEN);
+        assertThat(getOrder(orderId).stopReason()).contains("Q1 at A tripped");
     }
 
     private void finishTakeover(PointValue... values) {

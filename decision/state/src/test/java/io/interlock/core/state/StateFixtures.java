@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
@@ -13,7 +14,9 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.TestNetworkBuilder;
+import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -112,6 +115,16 @@ final class StateFixtures {
 
     static TestInterlock createInterlock() {
         return new TestInterlock(createNetwork().buildDefinition());
+    }
+
+    /** Returns the actions of all movements that the log records. */
+    static List<Action> listMovements(TestInterlock interlock) {
+        InterlockState replica = new InterlockState(interlock.getModels());
+        return interlock.getEntries().stream()
+                .flatMap(entry -> replica.applyEntry(entry, entry.term()).events().stream())
+                .filter(event -> event.resource() instanceof Movement)
+                .map(event -> ((Movement) event.resource()).action())
+                .toList();
     }
 
     static void assertRefused(Decision decision, ReasonCode code) {

@@ -321,6 +321,35 @@ class StreamMergerTest {
         assertThat(hasUnreleasedTrip()).isTrue();
     }
 
+    /** The standby hangs, or restarts and reconnects while there is no leader. The log shows no loss of its link. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsAReleaseIfAStandbyFailsWithoutALoggedLossOfItsLink(boolean isRestarted) {
+        first.addMovement(PointValue.OPEN).sendChanges();
+        second.addMovement(PointValue.OPEN).sendChanges();
+        pollStation(3_000, first, second);
+        releaseBreaker();
+
+        // The standby never sends this reclose and second trip.
+        second.addMovement(PointValue.CLOSED)
+                .addMovement(PointValue.OPEN)
+                .changes
+                .clear();
+        if (isRestarted) {
+            interlock.startTerm(5_000, 5_000);
+            second.epoch++;
+            second.sendSnapshot();
+            pollStation(3_000, first, second);
+        } else {
+            pollStation(1_000, first);
+        }
+
+        assertThat(interlock.getState().getStationLink(0).gateways()).containsExactlyInAnyOrder("g1", "g2");
+        assertThat(interlock.getReading("B1")).isEqualTo(Reading.OPEN);
+        boolean isUnreleased = hasUnreleasedTrip();
+        KnownBugs.expectFailure("field-170", () -> assertThat(isUnreleased).isTrue());
+    }
+
     /** With a single active connection, the standby has a link but no stream. */
     @Test
     void keepsAReleaseIfAStandbyWithoutAStreamLosesItsLink() {
@@ -373,6 +402,14 @@ class StreamMergerTest {
         }
         assertThat(listMovements()).containsExactly(Action.OPEN);
         assertThat(hasUnreleasedTrip()).isEqualTo(endsRelease);
+        if (endsRelease) {
+            // The discarded close ends one release only, and is not recorded later.
+            releaseBreaker();
+            followed.sendSnapshot();
+            pollStation(3_000, first, second);
+            assertThat(hasUnreleasedTrip()).isFalse();
+            assertThat(listMovements()).containsExactly(Action.OPEN);
+        }
     }
 
     @Test
@@ -520,11 +557,6 @@ class StreamMergerTest {
     }
 
     private List<Action> listMovements() {
-        InterlockState replica = new InterlockState(interlock.getModels());
-        return interlock.getEntries().stream()
-                .flatMap(entry -> replica.applyEntry(entry, entry.term()).events().stream())
-                .filter(event -> event.resource() instanceof Movement)
-                .map(event -> ((Movement) event.resource()).action())
-                .toList();
+        return StateFixtures.listMovements(interlock);
     }
 }
