@@ -12,3 +12,6 @@
 - **Rerun:** The finder's run dispatched. With the fix, both stations refused in one run, and no ASDU waited.
 - **Not changed:** From the code, the window can still fill until t2 if the other gateway does not adopt the first event, as within 15 s of its
   own change of that object, or if the gateways cannot reach each other.
+- **Expected to fail:** In `PollingGatewaysTest`, `receivesASecondEventIfTheOtherGatewayHasItsOwnChangeOfTheFirstObject` shows the full window, and
+  `adoptsTheEventOfAnIsolatedGatewayAfterItsOwnChangeOfThatObject` the ignored event. The closed earth reads OPEN if the other gateway's change is
+  5 s old, and UNCONFIRMED if it is 16 s old. Neither was run on a real cluster, and no test covers gateways that cannot reach each other.

@@ -7,30 +7,16 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
-import java.io.IOException;
+import io.interlock.core.testing.KnownBugs;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both gateways poll an outstation whose replies may contradict its events. */
-class PollingGatewaysTest extends AbstractOutstationTest {
+class PollingGatewaysTest extends AbstractPollingTest {
     private static final String EARTH_CLOSED = "0301 0300 0500 030000 02";
     private static final String SPARE_CLOSED = "0301 0300 0500 010000 02";
-
-    private String followed = "";
-    private String standby = "";
-
-    @BeforeEach
-    void startPollingGateways() throws IOException {
-        outstation.evictsConnections = false;
-        startGateways("'singleActiveConnection': false");
-        runForMs(3_000);
-        followed = getLink().activeGateway();
-        standby = getStandbyGateway();
-        outstation.active = outstation.findSession(followed);
-    }
 
     @ParameterizedTest
     @ValueSource(longs = {0, 5_000})
@@ -131,6 +117,30 @@ class PollingGatewaysTest extends AbstractOutstationTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {5_000, 16_000})
+    void adoptsTheEventOfAnIsolatedGatewayAfterItsOwnChangeOfThatObject(long changeAgeMs) {
+        isolateStandbyAfterChange(3, changeAgeMs);
+
+        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        runForMs(1_500);
+
+        assertEarthIsUnconfirmedUnlessChangeIsRecent(changeAgeMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 16_000})
+    void receivesASecondEventIfTheOtherGatewayHasItsOwnChangeOfTheFirstObject(long changeAgeMs) {
+        isolateStandbyAfterChange(1, changeAgeMs);
+        outstation.findSession(standby).sendAsdu(SPARE_CLOSED);
+        runForMs(3_000);
+
+        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        runForMs(1_500);
+
+        assertEarthIsUnconfirmedUnlessChangeIsRecent(changeAgeMs);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsItsEventIfAGatewayResumesWhileItIsDisconnected(boolean isResumedGatewayFirst) {
         closeEarthDuringPause();
@@ -174,6 +184,26 @@ class PollingGatewaysTest extends AbstractOutstationTest {
         outstation.closesNewConnections = false;
 
         assertEarthIsNeverOpen();
+    }
+
+    /** The open switch at {@code address} closes and opens again. Only the followed gateway receives the events. */
+    private void isolateStandbyAfterChange(int address, long changeAgeMs) {
+        outstation.setPosition(address, "02");
+        runForMs(2_000);
+        outstation.setPosition(address, "01");
+        runForMs(2_000);
+        partitionFromReplicas(standby);
+        runForMs(changeAgeMs - 2_000);
+    }
+
+    private void assertEarthIsUnconfirmedUnlessChangeIsRecent(long changeAgeMs) {
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        Reading reading = getEarthReading();
+        if (changeAgeMs < 15_000) {
+            KnownBugs.expectFailure("field-171", () -> assertThat(reading).isNotEqualTo(Reading.OPEN));
+        } else {
+            assertThat(reading).isEqualTo(Reading.UNCONFIRMED);
+        }
     }
 
     /** The standby has an unconfirmed event from before its pause, and misses that of the earth. */

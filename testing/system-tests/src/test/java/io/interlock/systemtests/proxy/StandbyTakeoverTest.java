@@ -13,30 +13,15 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
 import io.interlock.core.testing.KnownBugs;
-import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both gateways poll the outstation, and the followed one fails. */
-class StandbyTakeoverTest extends AbstractOutstationTest {
+class StandbyTakeoverTest extends AbstractPollingTest {
     private static final String FEEDER_OPEN = "0301 0300 0500 020000 01";
-
-    private String followed;
-    private String standby;
-
-    @BeforeEach
-    void startCluster() throws IOException {
-        outstation.evictsConnections = false;
-        startGateways("'singleActiveConnection': false");
-        runForMs(3_000);
-        followed = getLink().activeGateway();
-        standby = getStandbyGateway();
-        outstation.active = outstation.findSession(followed);
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {750, 1_000, 1_300, 1_600, 1_900, 2_200})
