@@ -14,3 +14,6 @@
 - **Not changed:** Within 500 ms of the first contradicting reply, or before it, a withdrawal still ends an event that the other gateway reported.
   At a disconnected gateway it also ends one that was read late, from a backlog or after a pause. Those are often outdated, and keeping them would
   leave settled switches unknown.
+- **Expected to fail:** In `PollingGatewaysTest.keepsABacklogEventIfAGatewayResumesSoonAfterAContradictingReply`, a disconnected gateway loses an
+  event from its backlog, and the closed earth reads OPEN. It does not if the other gateway resumes 1 s later. This was not run on a real cluster.
+  The loss of an event that the other gateway reported is known from reading only: simulated pauses, disconnections and restarts did not show it.

@@ -186,6 +186,35 @@ class PollingGatewaysTest extends AbstractPollingTest {
         assertEarthIsNeverOpen();
     }
 
+    /** The followed gateway reads the event from the backlog of a new connection, which ends after one contradicting reply. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000})
+    void keepsABacklogEventIfAGatewayResumesSoonAfterAContradictingReply(long resumeDelayMs) {
+        pauseStandbyWithEvent();
+        outstation.active.connection.close("the connection is reset");
+        outstation.requestInterceptor = request -> {
+            outstation.requestInterceptor = laterRequest -> false;
+            outstation.active.sendAsdu(EARTH_CLOSED);
+            return false;
+        };
+        group.waitUntil("the event", () -> getEarthReading() == Reading.UNCONFIRMED);
+        outstation.closesNewConnections = true;
+        outstation.closeConnections();
+        world.partition(standby, "rtu");
+        runForMs(20 + resumeDelayMs);
+
+        resumeStandby();
+        outstation.closesNewConnections = false;
+        group.waitUntil("a fresh station", () -> getLink().status() == StationLink.Status.FRESH);
+
+        if (resumeDelayMs < 500) {
+            Reading reading = getEarthReading();
+            KnownBugs.expectFailure("field-172", () -> assertThat(reading).isNotEqualTo(Reading.OPEN));
+        } else {
+            assertEarthIsNeverOpen();
+        }
+    }
+
     /** The open switch at {@code address} closes and opens again. Only the followed gateway receives the events. */
     private void isolateStandbyAfterChange(int address, long changeAgeMs) {
         outstation.setPosition(address, "02");
@@ -208,14 +237,18 @@ class PollingGatewaysTest extends AbstractPollingTest {
 
     /** The standby has an unconfirmed event from before its pause, and misses that of the earth. */
     private void closeEarthDuringPause() {
+        pauseStandbyWithEvent();
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        runForMs(4_000);
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+    }
+
+    private void pauseStandbyWithEvent() {
         outstation.findSession(standby).sendAsdu(SPARE_CLOSED);
         runForMs(100);
         gateways.get(standby).pause();
         outstation.findSession(standby).sendAsdu("0301 0300 0500 020000 01");
         runForMs(25_000);
-        outstation.active.sendAsdu(EARTH_CLOSED);
-        runForMs(4_000);
-        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
     }
 
     private void restartFollowedGateway() {
