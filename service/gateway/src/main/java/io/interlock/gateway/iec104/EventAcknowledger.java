@@ -78,8 +78,12 @@ final class EventAcknowledger {
 
     /** Call it several times a second. */
     void updateLimit(long nowNs) {
-        // Without a leader, later events and the SCADA's data would stop for t2.
-        if (isAwaitingCommit && reporter.isLeaderless() && areChangesHeldElsewhere()) {
+        // Without a leader, the SCADA's data would stop for t2. A change that a reply has confirmed survives in the
+        // station.
+        if (isProxied
+                && isAwaitingCommit
+                && reporter.isLeaderless()
+                && monitors.stream().noneMatch(StationMonitor::hasUnconfirmedChange)) {
             firstReportedFrameIndex = NO_FRAME;
             firstUnreportedFrameIndex = NO_FRAME;
         }
@@ -96,12 +100,6 @@ final class EventAcknowledger {
                 && (link.isAcknowledgementDue() || nowNs - firstUnreportedTimeNs >= REPORT_DELAY_NS)) {
             reportEvents(nowNs);
         }
-    }
-
-    /** A change that a reply has confirmed survives in the station. */
-    private boolean areChangesHeldElsewhere() {
-        return (isProxied && monitors.stream().noneMatch(StationMonitor::hasUnconfirmedChange))
-                || monitors.stream().allMatch(StationMonitor::areChangesReportedByPeer);
     }
 
     private void reportEvents(long nowNs) {

@@ -201,17 +201,6 @@ final class StationMonitor {
         return events.values().stream().anyMatch(UnconfirmedEvent::isChange);
     }
 
-    /** Returns true if another gateway polls the station, has a leader, and reports all unconfirmed changes. */
-    boolean areChangesReportedByPeer() {
-        List<ObjectEvent> peerEvents = reporter.findPeerEvents(station.getId());
-        if (peerEvents == null || station.settings().usesSingleActiveConnection()) {
-            return false;
-        }
-        Map<UnconfirmedEvent, Integer> values = indexValues(filterKnownEvents(peerEvents));
-        return events.values().stream()
-                .allMatch(event -> !event.isChange() || Objects.equals(values.get(event), event.getRawValue()));
-    }
-
     /** Shares {@code event} before the next poll ends, because this gateway may fail by then. */
     void recordChange(UnconfirmedEvent event) {
         changeTimesNs.put(event, loop.getMonotonicTimeNs());
@@ -276,7 +265,9 @@ final class StationMonitor {
 
     private void adoptEvents(ReplicaToGateway.UnconfirmedEvents received) {
         List<ObjectEvent> previous = otherGatewayEvents;
-        otherGatewayEvents = filterKnownEvents(received.events());
+        otherGatewayEvents = received.events().stream()
+                .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
+                .toList();
         // The leader retains only the latest report for gateways that connect later.
         isPublicationSuperseded = true;
         if (!received.isReplay()) {
@@ -378,12 +369,6 @@ final class StationMonitor {
                 && (isOtherValueOld
                         || (otherValue == null && !event.isAdopted())
                         || loop.getMonotonicTimeNs() - changeTimeNs < MAX_GATEWAY_LAG_NS);
-    }
-
-    private List<ObjectEvent> filterKnownEvents(List<ObjectEvent> objectEvents) {
-        return objectEvents.stream()
-                .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
-                .toList();
     }
 
     private Map<UnconfirmedEvent, Integer> indexValues(List<ObjectEvent> objectEvents) {

@@ -19,9 +19,6 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     /** Limits the log entries that unstable links cause. */
     private static final long PROBLEM_REPORT_DELAY_NS = MILLISECONDS.toNanos(500);
 
-    /** Several announcement intervals. */
-    private static final long MAX_ANNOUNCEMENT_AGE_NS = MILLISECONDS.toNanos(1_000);
-
     private final LeaderChannel leader;
     private final Map<String, String> problemsByStation = new TreeMap<>();
     private final Map<String, String> proxyProblemsByStation = new TreeMap<>();
@@ -32,13 +29,10 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final Map<String, List<ObjectEvent>> undatedEventsByStation = new TreeMap<>();
     private final AnnouncedEvents announcedEvents = new AnnouncedEvents();
     private final AnnouncementContinuity continuity = new AnnouncementContinuity();
-    private volatile @Nullable ReceivedAnnouncement lastAnnouncement;
     private boolean isProblemReportScheduled;
 
     /** How the unconfirmed events of another gateway have changed while it or this one has no leader. */
     public record EventChanges(List<ObjectEvent> addedEvents, List<ObjectEvent> removedEvents) {}
-
-    private record ReceivedAnnouncement(GatewayToGateway.Announcement announcement, long receiveTimeNs) {}
 
     private record StationEvents(
             List<ObjectEvent> events, @Nullable Long activeAtNs) {}
@@ -97,17 +91,6 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         return leader.isLeaderless();
     }
 
-    /** Returns the events of {@code station} that another gateway reports to its leader, or null if no gateway announces that it has one. */
-    public @Nullable List<ObjectEvent> findPeerEvents(String station) {
-        ReceivedAnnouncement last = lastAnnouncement;
-        if (last == null
-                || last.announcement().isLeaderless()
-                || leader.getLoop().getMonotonicTimeNs() - last.receiveTimeNs() > MAX_ANNOUNCEMENT_AGE_NS) {
-            return null;
-        }
-        return last.announcement().eventsByStation().getOrDefault(station, List.of());
-    }
-
     @Override
     public void onNewLeader() {
         sendProblems();
@@ -134,8 +117,6 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
 
     /** If both gateways have a leader, it orders their reports instead. */
     private void receiveAnnouncement(String gateway, GatewayToGateway.Announcement announcement) {
-        lastAnnouncement =
-                new ReceivedAnnouncement(announcement, leader.getLoop().getMonotonicTimeNs());
         // A gateway that has just resumed from a pause is leaderless too, and has not read its later events yet.
         boolean isContinuous =
                 continuity.recordAnnouncement(gateway, leader.getLoop().getMonotonicTimeNs());
