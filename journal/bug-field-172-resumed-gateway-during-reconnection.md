@@ -7,7 +7,8 @@
   kept an event only if it had received it itself and had a connection.
 - **Fix:** A polling gateway also keeps its own event while it is disconnected, one from the leader's replay, and any that replies have
   contradicted for 500 ms. Without a connection it reports the event again at once, one time, so that the leader and the other gateway have it.
-- **Cost:** If the switch moves on and this gateway learns of no later event, the point is unknown until the alarm is cleared. No message has changed.
+- **Cost:** field-190. If one gateway's link fails during a switch's travel, the settled switch can read INTERMEDIATE from the link's return until
+  the alarm is cleared. That needs no pause and no cache, and happens although the other gateway has received every event. No message has changed.
 - **Test:** In `PollingGatewaysTest`, `keepsItsEventIfAGatewayResumesWhileItIsDisconnected` (one of two cases),
   `keepsAnAdoptedEventIfAGatewayResumesAfterItsRestart` and `keepsAnAdoptedEventIfAGatewayResumesBeforeItsFirstPoll` failed without the fix.
 - **Rerun:** All five stations refused, in one run with the reconnection and one with the restart. The script of field-17 still holds.

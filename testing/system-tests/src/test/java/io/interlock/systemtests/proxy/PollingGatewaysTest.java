@@ -119,6 +119,41 @@ class PollingGatewaysTest extends AbstractPollingTest {
         assertThat(session.link.getAcknowledgedCount()).isGreaterThanOrEqualTo(precedingFrameCount + 2);
     }
 
+    /** Both gateways receive the start of travel. In the control case, the standby also receives its end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsASettledSwitchAfterOneLinkFailedSilently(boolean failsDuringTravel) {
+        SingleMasterOutstation.Session session = outstation.findSession(standby);
+        outstation.setPosition(1, "00");
+        session.sendAsdu("0301 0300 0500 010000 00");
+        if (failsDuringTravel) {
+            // The event arrives, but the poll that would confirm it is not answered.
+            world.block(standby, "rtu");
+            runForMs(20);
+            world.partition(standby, "rtu");
+        }
+        runForMs(1_000);
+        outstation.setPosition(1, "02");
+        session.sendAsdu(SPARE_CLOSED);
+        runForMs(500);
+        world.partition(standby, "rtu");
+        runForMs(23_500);
+
+        session.connection.close("the link has failed");
+        world.heal();
+        outstation.active = outstation.findSession(followed);
+        waitForBothLinks();
+        runForMs(16_000);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        Reading reading = getState().getPointStatus("SPARE").reading();
+        if (failsDuringTravel) {
+            KnownBugs.expectFailure("field-190", () -> assertThat(reading).isEqualTo(Reading.CLOSED));
+        } else {
+            assertThat(reading).isEqualTo(Reading.CLOSED);
+        }
+    }
+
     @Test
     void receivesASecondEventWhileItIsCutOffFromTheReplicas() {
         partitionFromReplicas(standby);
