@@ -5,4 +5,4 @@
   until two operators cleared the alarm, at 5 of 5 stations in two runs. The control passed.
 - **Cause:** Not traced. Probably the event from before the pause is not marked as delayed, so the other gateway adopts it.
 - **Fix:** None was attempted. The error is on the safe side.
-- **Test:** None. It was found shortly before the release, and a simulated case was not completed.
+- **Test:** `PollingGatewaysTest.readsASettledSwitchAfterAGatewayPausedDuringItsTravel` is expected to fail, and its control passes.

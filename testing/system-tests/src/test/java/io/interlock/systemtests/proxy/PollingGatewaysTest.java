@@ -154,6 +154,40 @@ class PollingGatewaysTest extends AbstractPollingTest {
         }
     }
 
+    /** The reply that would confirm the start of travel is slow. In the control case, the standby does not pause. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsASettledSwitchAfterAGatewayPausedDuringItsTravel(boolean isPaused) {
+        SingleMasterOutstation.Session session = outstation.findSession(standby);
+        outstation.setPosition(1, "00");
+        session.sendAsdu("0301 0300 0500 010000 00");
+        world.setRouteDelay((from, to) -> from.equals("rtu") && to.equals(standby) ? 300_000_000 : 0);
+        runForMs(200);
+        if (isPaused) {
+            gateways.get(standby).pause();
+        }
+        runForMs(800);
+        outstation.setPosition(1, "02");
+        session.sendAsdu(SPARE_CLOSED);
+        runForMs(24_000);
+
+        world.setRouteDelay((from, to) -> 0);
+        session.connection.close("t1 has expired");
+        if (isPaused) {
+            gateways.get(standby).resume();
+        }
+        waitForBothLinks();
+        runForMs(16_000);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        Reading reading = getState().getPointStatus("SPARE").reading();
+        if (isPaused) {
+            KnownBugs.expectFailure("field-192", () -> assertThat(reading).isEqualTo(Reading.CLOSED));
+        } else {
+            assertThat(reading).isEqualTo(Reading.CLOSED);
+        }
+    }
+
     @Test
     void receivesASecondEventWhileItIsCutOffFromTheReplicas() {
         partitionFromReplicas(standby);
