@@ -14,6 +14,9 @@
     <module>decision/prover</module>
     <module>decision/explain</module>
     <module>decision/state</module>
+    <module>decision/telemetry</module>
+    <module>decision/decider</module>
+    <module>decision/analysis</module>
     <module>decision/planning</module>
     <module>service/protocol</module>
     <module>service/transport</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-state</artifactId>
+      <artifactId>interlock-analysis</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -32,7 +32,7 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-state</artifactId>
+      <artifactId>interlock-decider</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

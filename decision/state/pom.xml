@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-explain</artifactId>
+      <artifactId>interlock-prover</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -29,31 +29,9 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-explain</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.interlock</groupId>
       <artifactId>interlock-generator</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

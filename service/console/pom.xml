@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-state</artifactId>
+      <artifactId>interlock-decider</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -36,7 +36,7 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-state</artifactId>
+      <artifactId>interlock-decider</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

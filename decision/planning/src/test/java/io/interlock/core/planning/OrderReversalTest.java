@@ -10,10 +10,10 @@ import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.decider.TestInterlock;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.state.TestInterlock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

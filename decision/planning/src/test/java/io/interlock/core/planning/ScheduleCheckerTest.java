@@ -12,11 +12,11 @@ import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleReport;
 import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.decider.TestInterlock;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.StateSnapshot;
-import io.interlock.core.state.TestInterlock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

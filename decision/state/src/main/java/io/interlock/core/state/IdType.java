@@ -17,7 +17,7 @@ public enum IdType {
         this.prefix = prefix;
     }
 
-    String formatId(long incarnation, long version) {
+    public String formatId(long incarnation, long version) {
         return prefix + "-" + Long.toString(incarnation, Character.MAX_RADIX) + "-" + version;
     }
 

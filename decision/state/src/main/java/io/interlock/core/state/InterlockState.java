@@ -21,19 +21,14 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
-import io.interlock.core.api.WhatIfRequest;
-import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.api.telemetry.FieldCommand;
-import io.interlock.core.explain.CommandEvaluator;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -65,16 +60,19 @@ import org.jspecify.annotations.Nullable;
  * each thread needs its own {@link #copy}. The model, the user directory and all returned records are immutable.
  */
 public final class InterlockState implements OrderContext {
-    final ModelCache models;
+    private static final Quota.Limits OVERRIDE_LIMITS = new Quota.Limits("open overrides", 5_000, 8);
+    private static final Quota.Limits PROPOSAL_LIMITS = new Quota.Limits("changes awaiting approval", 1_000, 4);
+
+    public final ModelCache models;
     QuotaTable<RuleOverride> overrides = new QuotaTable<>(
             new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs),
-            new Quota(OverrideDecider.LIMITS),
+            new Quota(OVERRIDE_LIMITS),
             RuleOverride::requestedBy);
     QuotaTable<Proposal> proposals = new QuotaTable<>(
             new TimedTable<>(
                     proposal -> proposal.change().id(),
                     proposal -> proposal.change().expiresAtLogTimeMs()),
-            new Quota(AdminDecider.LIMITS),
+            new Quota(PROPOSAL_LIMITS),
             proposal -> proposal.change().proposedBy());
     OrderTable orders = new OrderTable(List.of(), List.of(), FormatLevel.OLDEST);
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
@@ -249,6 +247,34 @@ public final class InterlockState implements OrderContext {
         return getTables().grid().getModel();
     }
 
+    public ModelCache getModels() {
+        return models;
+    }
+
+    /** Returns the network version of the active model's activation, or 0 at a format level that does not store it. */
+    public long getModelVersion() {
+        return modelVersion;
+    }
+
+    /** Returns the open overrides, which the caller must not modify. */
+    public QuotaTable<RuleOverride> getOverrideTable() {
+        return overrides;
+    }
+
+    /** Returns the pending proposals, which the caller must not modify. */
+    public QuotaTable<Proposal> getProposalTable() {
+        return proposals;
+    }
+
+    public boolean isPossiblyOutdated(String changeId) {
+        return possiblyOutdatedProposals.contains(changeId);
+    }
+
+    /** Returns the selections and recent dispatches of the SCADA proxies, which the caller must not modify. */
+    public ProxyTable getProxyTable() {
+        return proxyTable;
+    }
+
     public EncodedModel getEncodedModel() {
         return getTables().grid().getCompiledModel().getEncoded();
     }
@@ -401,7 +427,7 @@ public final class InterlockState implements OrderContext {
     }
 
     /** Until {@code point} is verified, a signature counts only while its user has authority for {@code station}. */
-    PointVerification markVoidSignatures(String station, PointVerification point) {
+    public PointVerification markVoidSignatures(String station, PointVerification point) {
         if (point.verified() || point.signedBy().isEmpty()) {
             return point;
         }
@@ -472,7 +498,7 @@ public final class InterlockState implements OrderContext {
      */
     public Runnable createModelPreparation() {
         InterlockState copy = copy();
-        return () -> copy.getProposedModels().forEach(copy::rehearseActivation);
+        return () -> copy.getProposedModels().forEach(copy::precomputeActivation);
     }
 
     /** Returns null unless {@code changeId} is the pending proposal of a model. */
@@ -481,19 +507,8 @@ public final class InterlockState implements OrderContext {
         return proposal == null ? null : proposal.model();
     }
 
-    /**
-     * Returns a task for any thread that proves the outstanding permits on {@code model}. The supports stay in that model's
-     * cache. Without them, the first checks after an activation would each search for a conflict with every permit.
-     */
-    public Runnable createSupportPreparation(EncodedModel model) {
-        InterlockState copy = copy();
-        return () -> new CommandEvaluator(
-                        copy.rehearseActivation(model).grid().getTopology(), copy.ruleModes, point -> 0)
-                .renewSupports();
-    }
-
     /** Returns the tables for {@code model}, and leaves this state inconsistent. */
-    private NetworkTables rehearseActivation(EncodedModel model) {
+    public NetworkTables precomputeActivation(EncodedModel model) {
         Transaction transaction = new Transaction(version, logTimeMs, 0, formatLevel);
         NetworkTables next = getTables().activateModel(models.getCompiledModel(model), transaction);
         getSupervision().migratePoints(next, transaction);
@@ -521,31 +536,15 @@ public final class InterlockState implements OrderContext {
         return users.getTokens();
     }
 
-    /** Returns the verdict and the color changes of a command at this version. */
-    public WhatIfResult previewCommand(WhatIfRequest request) {
-        return new CommandDecider(new DecisionContext(this, ArchiveLookup.EMPTY, logTimeMs, 0)).previewCommand(request);
-    }
-
-    /** Runs the searches of {@code submission} at this version, for a {@link Decider} at a later one. It decides nothing. */
-    public void searchHints(Submission submission, ArchiveLookup archive, SearchHints hints) {
-        hints.recordSearches(
-                getTopology().getWorkspace(),
-                () -> RequestRouter.answerRequest(new DecisionContext(this, archive, logTimeMs, 0), submission));
-    }
-
-    /** Returns a checker with this state's rule modes and tags on {@code topology}, such as a modified copy. */
-    public SafetyChecker createChecker(TopologyState topology) {
-        return new SafetyChecker(getTables(), getSupervision(), topology, ruleModes, logTimeMs, null);
-    }
-
     /** Returns whether an entry at {@code timeMs} would change the state by its time alone. */
-    boolean isTimerDue(long timeMs) {
+    public boolean isTimerDue(long timeMs) {
         return overrides.isTimerDue(timeMs)
                 || proposals.isTimerDue(timeMs)
                 || (tables != null && tables.isTimerDue(timeMs));
     }
 
-    NetworkTables getTables() {
+    /** Returns the tables, which the caller must not modify. */
+    public NetworkTables getTables() {
         if (tables == null) {
             throw new IllegalStateException("The state at version " + version + " has no bootstrap entry");
         }

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * state thread needs it. A miss costs time only.
  */
 public final class ModelCache {
-    private static final int CAPACITY = AdminDecider.MAX_PROPOSED_MODEL_COUNT + 2;
+    /** The most models that may await approval at once. */
+    public static final int MAX_PROPOSED_MODEL_COUNT = 1;
+
+    private static final int CAPACITY = MAX_PROPOSED_MODEL_COUNT + 2;
 
     private final Function<EncodedModel, ModelDefinition> decoder;
     private final LinkedHashMap<String, CompiledModel> modelsByHash = new LinkedHashMap<>(CAPACITY, 1, true);
@@ -50,7 +53,7 @@ public final class ModelCache {
         }
     }
 
-    CompiledModel getCompiledModel(EncodedModel model) {
+    public CompiledModel getCompiledModel(EncodedModel model) {
         CompiledModel cached = findModel(model.hash());
         if (cached != null) {
             return cached;

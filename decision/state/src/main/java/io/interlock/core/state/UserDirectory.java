@@ -48,12 +48,12 @@ public final class UserDirectory {
         return List.copyOf(credentialsByHash.values());
     }
 
-    boolean hasTokenHash(String tokenHash) {
+    public boolean hasTokenHash(String tokenHash) {
         return credentialsByHash.containsKey(tokenHash);
     }
 
     /** Counts the enabled administrators who have a token. */
-    long countAdministrators() {
+    public long countAdministrators() {
         return getTokens().stream()
                 .map(Token::user)
                 .distinct()
@@ -62,7 +62,7 @@ public final class UserDirectory {
                 .count();
     }
 
-    UserDirectory withUser(User user) {
+    public UserDirectory withUser(User user) {
         return new UserDirectory(
                 Stream.concat(usersByName.values().stream(), Stream.of(user)).toList(), getCredentials());
     }
@@ -74,7 +74,7 @@ public final class UserDirectory {
                         .toList());
     }
 
-    UserDirectory withoutToken(String tokenId) {
+    public UserDirectory withoutToken(String tokenId) {
         return new UserDirectory(
                 getUsers(),
                 credentialsByHash.values().stream()

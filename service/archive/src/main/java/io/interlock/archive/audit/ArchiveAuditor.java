@@ -8,7 +8,7 @@ import io.interlock.archive.audit.AuditReport.DecisionRange;
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
-import io.interlock.core.state.DecisionVerifier;
+import io.interlock.core.decider.DecisionVerifier;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;

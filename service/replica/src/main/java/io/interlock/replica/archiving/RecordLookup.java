@@ -1,7 +1,7 @@
 package io.interlock.replica.archiving;
 
 import io.interlock.core.api.Receipt;
-import io.interlock.core.state.ArchiveLookup;
+import io.interlock.core.decider.check.ArchiveLookup;
 import org.jspecify.annotations.Nullable;
 
 /** Finds past decisions, ended permits and idempotency keys. */

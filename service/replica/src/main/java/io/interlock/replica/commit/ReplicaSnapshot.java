@@ -1,7 +1,7 @@
 package io.interlock.replica.commit;
 
-import io.interlock.core.state.ArchiveLookup;
-import io.interlock.core.state.Decider;
+import io.interlock.core.decider.Decider;
+import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateSnapshot;

@@ -3,8 +3,8 @@ package io.interlock.replica.sequencer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Event;
+import io.interlock.core.decider.RefusalDecider;
 import io.interlock.core.state.Effects;
-import io.interlock.core.state.RefusalDecider;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.archiving.ReceiptKey;

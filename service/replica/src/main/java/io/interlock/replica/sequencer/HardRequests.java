@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
+import io.interlock.core.decider.StateQueries;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.state.InterlockState;
@@ -208,7 +209,8 @@ final class HardRequests {
     private void runSearch(Search search, InterlockState state) {
         search.hasStarted = true;
         try {
-            state.searchHints(search.request.submission(), context.committed().getRecords(), search.hints);
+            StateQueries.searchHints(
+                    state, search.request.submission(), context.committed().getRecords(), search.hints);
         } catch (RuntimeException e) {
             context.metrics().sequencerErrors().increment();
             LOGGER.error("A worker's search ended with an unexpected exception", e);

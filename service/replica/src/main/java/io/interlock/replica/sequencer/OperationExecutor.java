@@ -9,6 +9,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
+import io.interlock.core.decider.StateQueries;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.ServiceException;
@@ -151,7 +152,9 @@ public final class OperationExecutor {
     /** An activation does not depend on its preparation, which fails if the model lacks a dispatched device. */
     private void prepareSupports(EncodedModel model, Runnable onEnd) {
         var unused = CompletableFuture.supplyAsync(
-                        () -> context.committed().getState().createSupportPreparation(model), context.committed())
+                        () -> StateQueries.createSupportPreparation(
+                                context.committed().getState(), model),
+                        context.committed())
                 .thenAcceptAsync(Runnable::run, context.environment().backgroundExecutor())
                 .whenComplete((ignored, error) -> onEnd.run());
     }

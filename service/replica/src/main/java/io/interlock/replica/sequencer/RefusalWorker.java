@@ -1,8 +1,8 @@
 package io.interlock.replica.sequencer;
 
 import io.interlock.core.api.Submission;
+import io.interlock.core.decider.RefusalDecider;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.RefusalDecider;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.commit.ReplicaContext;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.interlock.replica.sequencer;
 
 import io.interlock.core.api.GridSettings;
-import io.interlock.core.state.Decider;
+import io.interlock.core.decider.Decider;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;

@@ -1,11 +1,11 @@
 package io.interlock.replica.supervision;
 
+import io.interlock.core.analysis.ShadowObserver;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.ShadowObserver;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.CommitListener;
 import io.interlock.replica.commit.EncodedEntry;

@@ -1,6 +1,6 @@
 package io.interlock.replica.supervision;
 
-import io.interlock.core.state.ShadowObserver;
+import io.interlock.core.analysis.ShadowObserver;
 import io.interlock.replica.commit.EncodedEntry;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.interlock.replica.supervision;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.interlock.core.state.GridScanner;
+import io.interlock.core.analysis.GridScanner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.commit.ReplicaContext;

@@ -1,7 +1,7 @@
 package io.interlock.replica.workers;
 
 import io.interlock.core.api.Decision;
-import io.interlock.core.state.DecisionVerifier;
+import io.interlock.core.decider.DecisionVerifier;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;

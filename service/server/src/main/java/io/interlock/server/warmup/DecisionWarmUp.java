@@ -17,14 +17,15 @@ import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.User;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.decider.Decider;
+import io.interlock.core.decider.DecisionVerifier;
+import io.interlock.core.decider.StateQueries;
+import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
-import io.interlock.core.state.ArchiveLookup;
-import io.interlock.core.state.Decider;
-import io.interlock.core.state.DecisionVerifier;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.EntryContent;
@@ -173,7 +174,7 @@ final class DecisionWarmUp {
                     drawOneIn(REQUESTS_PER_HINTED_ATTEMPT) ? null : decider.tryRequest(submission, SearchAttempt.FIRST);
             if (receipt == null) {
                 SearchHints hints = new SearchHints();
-                follower.searchHints(submission, ArchiveLookup.EMPTY, hints);
+                StateQueries.searchHints(follower, submission, ArchiveLookup.EMPTY, hints);
                 receipt = requireNonNull(decider.tryRequest(submission, SearchAttempt.withHints(hints, true)));
             }
             if (receipt.reply() instanceof Decision decision) {

@@ -6,6 +6,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.decider.StateQueries;
 import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
@@ -85,8 +86,8 @@ public final class OpeningBenchmark implements Runnable {
             }
             for (int device : devices) {
                 long startNs = System.nanoTime();
-                Verdict verdict =
-                        state.createChecker(state.getTopology()).checkCommand(new Command(device, Action.OPEN, false));
+                Verdict verdict = StateQueries.createChecker(state, state.getTopology())
+                        .checkCommand(new Command(device, Action.OPEN, false));
                 latenciesNs.recordValue(System.nanoTime() - startNs);
                 boolean isUndecided = verdict.reasons().stream().anyMatch(Reason::undecided);
                 undecidedCount += isUndecided ? 1 : 0;

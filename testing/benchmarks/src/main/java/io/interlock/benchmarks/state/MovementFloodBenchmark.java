@@ -1,17 +1,17 @@
 package io.interlock.benchmarks.state;
 
+import io.interlock.core.analysis.GridScanner;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.decider.Decider;
+import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
-import io.interlock.core.state.ArchiveLookup;
-import io.interlock.core.state.Decider;
-import io.interlock.core.state.GridScanner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.EntryContent;

@@ -13,6 +13,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.decider.StateQueries;
 import io.interlock.core.state.ModelCache;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelCodec;
@@ -73,8 +74,8 @@ class Release2RecordsTest {
                     decision.permit() == null ? null : decision.permit().overrideId(),
                     false);
 
-            WhatIfResult result =
-                    replayer.queryState(decision.networkVersion(), state -> state.previewCommand(request));
+            WhatIfResult result = replayer.queryState(
+                    decision.networkVersion(), state -> StateQueries.previewCommand(state, request));
 
             // Later evaluators omit a conflict beside a locked rule, so only the first reason is stable.
             assertThat(result.reasons().stream().map(Reason::code).findFirst())

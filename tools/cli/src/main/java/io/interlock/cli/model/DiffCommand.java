@@ -1,6 +1,6 @@
 package io.interlock.cli.model;
 
-import io.interlock.core.state.modelreview.ModelDiff;
+import io.interlock.core.analysis.modelreview.ModelDiff;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.interlock.cli.model;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.state.modelreview.ModelReview;
+import io.interlock.core.analysis.modelreview.ModelReview;
 import io.interlock.modelimport.ImportOptions;
 import io.interlock.modelimport.ImportReport;
 import io.interlock.modelimport.ModelImporter;

@@ -1,8 +1,8 @@
 package io.interlock.cli.model;
 
 import io.interlock.core.ControlCharacters;
-import io.interlock.core.state.modelreview.Finding;
-import io.interlock.core.state.modelreview.ModelReview;
+import io.interlock.core.analysis.modelreview.Finding;
+import io.interlock.core.analysis.modelreview.ModelReview;
 import io.interlock.protocol.codec.Json;
 import java.util.LinkedHashMap;
 import java.util.List;

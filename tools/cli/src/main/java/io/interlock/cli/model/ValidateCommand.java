@@ -1,9 +1,9 @@
 package io.interlock.cli.model;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.analysis.modelreview.ModelReview;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.state.modelreview.ModelReview;
 import io.interlock.protocol.codec.ModelFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -3,7 +3,7 @@ package io.interlock.cli.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.cli.Main;
-import io.interlock.core.state.modelreview.ModelReview;
+import io.interlock.core.analysis.modelreview.ModelReview;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

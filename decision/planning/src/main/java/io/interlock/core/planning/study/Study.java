@@ -6,13 +6,14 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
+import io.interlock.core.decider.StateQueries;
+import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.SafetyChecker;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -37,7 +38,7 @@ public final class Study {
     public Study(InterlockState state) {
         this.state = state;
         topology = state.getTopology().copy();
-        checker = state.createChecker(topology);
+        checker = StateQueries.createChecker(state, topology);
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);
         voltages = new VoltageFollower(graph, undoLog);

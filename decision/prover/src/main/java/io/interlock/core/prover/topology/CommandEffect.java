@@ -11,6 +11,7 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SectionSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

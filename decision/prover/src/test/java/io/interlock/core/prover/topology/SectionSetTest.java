@@ -2,6 +2,7 @@ package io.interlock.core.prover.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.model.SectionSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;

@@ -6,7 +6,7 @@ import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.prover.topology.SectionSet;
+import io.interlock.core.model.SectionSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.interlock.console.view.Inbox;
+import io.interlock.core.analysis.ProposalReviewer;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.ChangePage;
 import io.interlock.core.api.ChangeReview;
@@ -20,7 +21,6 @@ import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.ProposalReviewer;
 import io.interlock.replica.QueryClass;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;

@@ -1,0 +1,2 @@
+/** Scans of the whole grid for alarms, observations in shadow mode, and reviews of proposals. */
+package io.interlock.core.analysis;

@@ -1,0 +1,225 @@
+package io.interlock.core.decider;
+
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.api.telemetry.TelemetryResult;
+import io.interlock.core.decider.check.ArchiveLookup;
+import io.interlock.core.decider.check.DecisionContext;
+import io.interlock.core.decider.request.AccountDecider;
+import io.interlock.core.decider.request.ReleaseDecider;
+import io.interlock.core.decider.request.RequestRouter;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.search.SearchAttempt;
+import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.table.PermitTable;
+import io.interlock.core.telemetry.StreamMerger;
+import io.interlock.core.telemetry.TelemetryFilter;
+import io.interlock.core.telemetry.TelemetryProgress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of the state machine for one term. It turns each input into log entries, applies them to the
+ * speculative state, and passes them to a sink that appends them. Nothing may leave the leader before it is committed.
+ *
+ * <p>Call {@link #startTerm} first, and {@link #advanceTime} before each input. Timers fire in an entry of their own, so
+ * the state that a decision reads is exactly the version that it names.
+ */
+public final class Decider {
+    private static final long IDLE_TICK_INTERVAL_MS = 500;
+
+    private static final long MAX_UPGRADE_DELAY_MS = 2_000;
+
+    private final InterlockState state;
+    private final long term;
+    private final ArchiveLookup archive;
+    private final BiConsumer<LogEntry, Effects> sink;
+    /** The gateways whose links date from an earlier term, until they send a batch in this one. */
+    private final Set<String> unconfirmedGateways = new TreeSet<>();
+
+    private TelemetryProgress telemetryProgress;
+    private long termStartMs;
+    private long upgradeDeadlineMs = Long.MAX_VALUE;
+    private long logTimeMs;
+    private long wallTimeMs;
+
+    /** Creates a decider that owns {@code speculative}, a copy of the state after the whole log. */
+    public Decider(InterlockState speculative, long term, ArchiveLookup archive, BiConsumer<LogEntry, Effects> sink) {
+        this.state = speculative;
+        this.term = term;
+        this.archive = archive;
+        this.sink = sink;
+        logTimeMs = speculative.getLogTimeMs();
+        telemetryProgress = new TelemetryProgress(state, new StreamMerger.TermStart(logTimeMs, 0, Set.of()));
+    }
+
+    /** Emits the first entry of the term. Log time may jump only here; see {@link EntryContent.NewTerm}. */
+    public void startTerm(long newLogTimeMs, long newWallTimeMs, EntryContent.NewTerm newTerm) {
+        setTime(newLogTimeMs, newWallTimeMs);
+        termStartMs = logTimeMs;
+        long unprovenMs = Math.max(0, logTimeMs - Math.max(state.getLogTimeMs(), newTerm.provenLogTimeMs()));
+        emitEntry(newTerm);
+        if (state.isBootstrapped()) {
+            state.getTables().stations().getStreams().forEach(stream -> unconfirmedGateways.addAll(stream.gateways()));
+        }
+        telemetryProgress = new TelemetryProgress(
+                state, new StreamMerger.TermStart(logTimeMs, unprovenMs, Set.copyOf(unconfirmedGateways)));
+    }
+
+    /** Sets the time of the following inputs, and emits an entry if a timer is due or the log is idle. */
+    public void advanceTime(long newLogTimeMs, long newWallTimeMs) {
+        setTime(newLogTimeMs, newWallTimeMs);
+        if (state.isTimerDue(logTimeMs) || logTimeMs - state.getLogTimeMs() >= IDLE_TICK_INTERVAL_MS) {
+            emitEntry(new EntryContent.Tick());
+        }
+        if (!unconfirmedGateways.isEmpty() && logTimeMs - termStartMs > StationLink.MAX_AGE_MS) {
+            for (String gateway : List.copyOf(unconfirmedGateways)) {
+                decideTelemetry(new TelemetryBatch(gateway, List.of(), List.of(), List.of(), true));
+            }
+        }
+    }
+
+    /** Emits the initial configuration, or throws {@link InvalidInputException}. */
+    public void decideBootstrap(EntryContent.Bootstrap bootstrap) {
+        if (state.isBootstrapped()) {
+            throw RejectedException.createConflict("The cluster is already bootstrapped");
+        }
+        requireGreaterIncarnation(bootstrap.incarnation());
+        GridModel model = state.getModels().prepareModel(bootstrap.model());
+        bootstrap.rules().validateScopes(model);
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> tokenHashes = new HashSet<>();
+        for (EntryContent.Account account : bootstrap.accounts()) {
+            AccountDecider.validateUser(account.user(), model);
+            if (!names.add(account.user().name())
+                    || !account.tokenHashes().stream().allMatch(tokenHashes::add)) {
+                throw RejectedException.createInvalid(
+                        "User '" + account.user().name() + "' repeats the name or a token of another user");
+            }
+        }
+        emitUnconverted(bootstrap);
+    }
+
+    /** Starts a new incarnation on a state that may lack committed entries. */
+    public void decideRestore(EntryContent.Restore restore) {
+        if (!state.isBootstrapped()) {
+            throw RejectedException.createConflict("A cluster that was never bootstrapped cannot be restored");
+        }
+        requireGreaterIncarnation(restore.incarnation());
+        Set<String> unstoredIds = Set.copyOf(ReleaseDecider.listUnstoredWithdrawals(state, archive));
+        emitEntry(restore);
+        ReleaseDecider.createRestoreWithdrawal(state, unstoredIds).ifPresent(this::emitEntry);
+    }
+
+    /**
+     * Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. It emits nothing while a
+     * breaker is about to move, for up to {@link #MAX_UPGRADE_DELAY_MS}, so the caller repeats it until the level is reached.
+     */
+    public void decideUpgrade(int supportedLevel) {
+        int previousLevel = state.getFormatLevel();
+        if (previousLevel >= supportedLevel) {
+            return;
+        }
+        upgradeDeadlineMs = Math.min(upgradeDeadlineMs, logTimeMs + MAX_UPGRADE_DELAY_MS);
+        if (logTimeMs < upgradeDeadlineMs && hasAcknowledgedBreakerCommand()) {
+            return;
+        }
+        emitUnconverted(FormatConverter.convertToLevel(
+                new EntryContent.Upgrade(supportedLevel, previousLevel), supportedLevel));
+        if (previousLevel < OrderTable.EVENT_LEVEL && supportedLevel >= OrderTable.EVENT_LEVEL) {
+            ReleaseDecider.repeatRestoreWithdrawal(state, archive).ifPresent(this::emitEntry);
+        }
+    }
+
+    /** Below format level 4, an acknowledgement stores no proof that the command explains the next movement of a breaker. */
+    private boolean hasAcknowledgedBreakerCommand() {
+        if (!state.isBootstrapped()) {
+            return false;
+        }
+        PermitTable permits = state.getTables().permits();
+        return permits.getPermitsInField().stream()
+                .filter(tracked -> tracked.acknowledged() && tracked.getPermit().state() == PermitState.DISPATCHED)
+                .map(tracked -> permits.getCommand(tracked.getPermit()).device())
+                .anyMatch(device -> state.getModel().getSwitchKind(device) == SwitchKind.BREAKER);
+    }
+
+    /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */
+    public Receipt decideRequest(Submission submission) {
+        return emitAnswer(answerRequest(submission));
+    }
+
+    /** As {@link #decideRequest}, but emits nothing and returns null if the work exceeds what {@code attempt} allows. */
+    public @Nullable Receipt tryRequest(Submission submission, SearchAttempt attempt) {
+        EntryContent.Answer answer =
+                attempt.runCheck(state.getTopology().getWorkspace(), () -> answerRequest(submission));
+        return answer == null ? null : emitAnswer(answer);
+    }
+
+    /** Emits {@code content}, which no user requested, unless the format level lacks its type. */
+    public void decideReport(EntryContent content) {
+        if (FormatConverter.hasType(content.getClass(), state.getFormatLevel())) {
+            emitEntry(content);
+        }
+    }
+
+    /** Emits the part of {@code batch} that is new and valid, if any. */
+    public TelemetryResult decideTelemetry(TelemetryBatch batch) {
+        // The leader itself submits the loss of a single link, which confirms none of the gateway's other links.
+        if (batch.hasAllLinks()
+                || batch.linksDown().isEmpty()
+                || !batch.reports().isEmpty()) {
+            unconfirmedGateways.remove(batch.gateway());
+        }
+
+        return new TelemetryFilter(state, telemetryProgress, batch.gateway(), logTimeMs, this::emitEntry)
+                .filterBatch(batch);
+    }
+
+    private EntryContent.Answer answerRequest(Submission submission) {
+        return RequestRouter.answerRequest(new DecisionContext(state, archive, logTimeMs, wallTimeMs), submission);
+    }
+
+    private Receipt emitAnswer(EntryContent.Answer answer) {
+        emitEntry(answer);
+        return answer.receipt();
+    }
+
+    private void requireGreaterIncarnation(long incarnation) {
+        if (incarnation <= state.getIncarnation()) {
+            throw RejectedException.createInvalid(
+                    "incarnation is " + incarnation + "; expected more than " + state.getIncarnation());
+        }
+    }
+
+    private void setTime(long newLogTimeMs, long newWallTimeMs) {
+        logTimeMs = Math.max(logTimeMs, newLogTimeMs);
+        wallTimeMs = newWallTimeMs;
+    }
+
+    private void emitEntry(EntryContent content) {
+        emitUnconverted(FormatConverter.convertToLevel(content, state.getFormatLevel()));
+    }
+
+    private void emitUnconverted(EntryContent content) {
+        LogEntry entry = new LogEntry(term, state.getVersion(), logTimeMs, wallTimeMs, content);
+        Effects effects = state.applyEntry(entry, term);
+        if (!effects.applied()) {
+            throw new IllegalStateException("startTerm was not called for term " + term);
+        }
+        sink.accept(entry, effects);
+    }
+}

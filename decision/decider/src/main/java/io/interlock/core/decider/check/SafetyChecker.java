@@ -1,0 +1,263 @@
+package io.interlock.core.decider.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.Tag;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.Hazards;
+import io.interlock.core.explain.ReasonClause;
+import io.interlock.core.explain.RefusalText;
+import io.interlock.core.explain.Remedies;
+import io.interlock.core.explain.Verdict;
+import io.interlock.core.explain.Verdict.Preemption;
+import io.interlock.core.kernel.Authorization;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.CommandRequest;
+import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.SectionSet;
+import io.interlock.core.prover.search.ProofCodec;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.state.log.EncodedProof;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.supervision.Supervision;
+import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.TrackedPermit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the {@link CommandEvaluator} to the tables of the state: ages, tags, section versions and permits. */
+public final class SafetyChecker {
+    /** Logged with each decision. It must increase with each release in which any verdict can differ. */
+    public static final int EVALUATOR_VERSION = 4;
+
+    private final Supervision supervision;
+    private final NetworkTables tables;
+    private final GridModel model;
+    private final RuleModes modes;
+    private final long logTimeMs;
+    private final CommandEvaluator evaluator;
+    private final @Nullable EncodedProof loggedProof;
+
+    /** Unless {@code loggedProof} is null, it replaces the search for the proofs of a command's own rules. */
+    public SafetyChecker(
+            NetworkTables tables,
+            Supervision supervision,
+            TopologyState topology,
+            RuleModes modes,
+            long logTimeMs,
+            @Nullable EncodedProof loggedProof) {
+        this.loggedProof = loggedProof;
+        this.supervision = supervision;
+        this.tables = tables;
+        this.model = topology.getModel();
+        this.modes = modes;
+        this.logTimeMs = logTimeMs;
+        evaluator = new CommandEvaluator(
+                topology,
+                modes,
+                point -> tables.stations().getAgeMs(topology.getModel().getPointStation(point), logTimeMs));
+    }
+
+    /** Returns the command on the switch {@code deviceId}, or throws {@link RejectedException}. */
+    public Command resolveCommand(String deviceId, Action action, boolean synchronize) {
+        int device = model.getPoints().findIndex(deviceId);
+        if (device == IdIndex.ABSENT) {
+            throw RejectedException.createNotFound("device", deviceId);
+        }
+        if (!model.isSwitch(device)) {
+            throw RejectedException.createInvalid(
+                    "device '" + deviceId + "' is a voltage sensor and cannot be switched");
+        }
+        return new Command(
+                device,
+                action,
+                synchronize && action == Action.CLOSE && model.getSwitch(device).synchroCheck());
+    }
+
+    public Verdict checkCommand(Command command) {
+        return checkCommand(command, List.of());
+    }
+
+    public Verdict checkCommand(Command command, List<Reason> overriddenReasons) {
+        for (OutstandingCommand reservation : tables.grid().getTopology().getOutstanding(command.device())) {
+            TrackedPermit tracked = getPermit(reservation.permitId());
+            // A permit that can no longer be dispatched must not delay an opening.
+            if (isOpening(command)
+                    && !reservation.isDispatched()
+                    && !tracked.isAtOldestLevel()
+                    && findChangedSection(tracked.record()) != IdIndex.ABSENT) {
+                return completeVerdict(
+                        command,
+                        evaluateCommand(command, reservation.permitId(), overriddenReasons),
+                        List.of(new Preemption(reservation.permitId(), ReasonCode.SECTION_CHANGED, false)));
+            }
+        }
+        return completeVerdict(command, evaluateCommand(command, null, overriddenReasons), List.of());
+    }
+
+    public Verdict recheckPermit(Permit permit, List<Reason> overriddenReasons) {
+        Command command = tables.permits().getCommand(permit);
+        return completeVerdict(command, evaluateCommand(command, permit.id(), overriddenReasons), List.of());
+    }
+
+    public CommandEvaluator getEvaluator() {
+        return evaluator;
+    }
+
+    /** Returns the reasons against applying a portable earth at {@code node}. */
+    public List<Reason> checkPortableEarth(int node) {
+        return evaluator.checkPortableEarth(node).stream()
+                // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
+                .filter(reason -> reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
+                .toList();
+    }
+
+    /**
+     * Returns a section that has changed since the permit in {@code record} was issued, and that its command affected then
+     * or affects now; or {@link IdIndex#ABSENT}.
+     */
+    public int findChangedSection(PermitRecord record) {
+        long issueVersion = record.permit().networkVersion();
+        int section = findChangedSection(record.affectedSections(), issueVersion);
+        return section != IdIndex.ABSENT
+                ? section
+                : findChangedSection(
+                        evaluator.findAffectedSections(tables.permits().getCommand(record.permit())), issueVersion);
+    }
+
+    private int findChangedSection(SectionSet sections, long version) {
+        return sections.findFirst(section -> tables.grid().getSectionVersion(section) > version);
+    }
+
+    public EncodedProof encodeProof(Verdict.Approval approval) {
+        return new EncodedProof(ProofCodec.encodeProofs(
+                model,
+                SwitchMovement.of(model, approval.authorization().getRequest().command()),
+                approval.proofs()));
+    }
+
+    private Verdict evaluateCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
+        CommandRequest request =
+                new CommandRequest(command, permitId, OverrideScope.collectWaivers(model, overriddenReasons), modes);
+        Verdict verdict = (loggedProof == null
+                        ? evaluator
+                        : evaluator.withLoggedProofs(
+                                ProofCodec.decodeProofs(model, SwitchMovement.of(model, command), loggedProof.bytes())))
+                .checkRequest(request);
+        return bindToAuthorization(verdict, request);
+    }
+
+    /** The evaluator is not trusted, so the kernel's authorization says what is permitted, and which permits are voided. */
+    public static Verdict bindToAuthorization(Verdict verdict, CommandRequest request) {
+        if (verdict.approval() == null) {
+            return verdict;
+        }
+        Authorization authorization = verdict.approval().authorization();
+        if (!authorization.getRequest().equals(request)) {
+            throw new IllegalStateException(
+                    "the kernel authorized " + authorization.getRequest() + ", expected " + request);
+        }
+        Map<String, Preemption> preemptions = new TreeMap<>();
+        for (Claim conflict : authorization.getPreemptions()) {
+            String permitId = requireNonNull(conflict.permit()).permitId();
+            preemptions.put(permitId, new Preemption(permitId, conflict.rule(), true));
+        }
+        verdict.preemptions().forEach(explained -> preemptions.replace(explained.permitId(), explained));
+        return new Verdict(verdict.reasons(), verdict.approval(), List.copyOf(preemptions.values()), verdict.notes());
+    }
+
+    private Verdict completeVerdict(Command command, Verdict verdict, List<Preemption> ownDevicePreemptions) {
+        List<Reason> reasons = new ArrayList<>();
+        ModelDefinition.Switch device = model.getSwitch(command.device());
+        String addressDefect =
+                supervision.getCommissioning(device.station(), tables).findAddressDefect(device.id());
+        if (addressDefect != null) {
+            reasons.add(createReason(ReasonCode.ADDRESS_UNVERIFIED, command, addressDefect));
+        }
+        for (Tag tag : tables.tags().getDeviceTags(command.device())) {
+            ReasonClause finding =
+                    ReasonClause.of("it has the do-not-operate tag " + tag.id()).withTag(tag.owners(), tag.note());
+            reasons.add(createReason(ReasonCode.TAGGED, command, finding));
+        }
+        verdict.reasons().forEach(reason -> reasons.add(isOpening(command) ? addRemainingWait(reason) : reason));
+        List<Preemption> preemptions = new ArrayList<>(ownDevicePreemptions);
+        for (Preemption preemption : verdict.preemptions()) {
+            TrackedPermit tracked = getPermit(preemption.permitId());
+            if (tracked.isAtOldestLevel()) {
+                reasons.add(explainUnpreemptiblePermit(command, tracked.getPermit(), preemption.code()));
+                break;
+            }
+            preemptions.add(preemption);
+        }
+        return new Verdict(
+                Reason.sortByPrecedence(reasons),
+                reasons.size() == verdict.reasons().size() ? verdict.approval() : null,
+                preemptions,
+                verdict.notes());
+    }
+
+    private Reason addRemainingWait(Reason reason) {
+        if (reason.code() != ReasonCode.PERMIT_CONFLICT) {
+            return reason;
+        }
+        TrackedPermit tracked = getPermit(requireNonNull(reason.conflict()).permitId());
+        return tracked.getPermit().state().isInField() && !tracked.isAtOldestLevel()
+                ? reason.withRemainingWait(tracked.getWindowEndMs() - logTimeMs)
+                : reason;
+    }
+
+    /** Format level 1 has no entry that voids another permit. */
+    private Reason explainUnpreemptiblePermit(Command opening, Permit permit, ReasonCode rule) {
+        String cause = "permit %s of %s could then %s, and cannot be preempted during the upgrade"
+                .formatted(permit.id(), permit.holder(), Hazards.getHazard(rule));
+        return formatRefusal(
+                        ReasonCode.PERMIT_CONFLICT,
+                        opening,
+                        ReasonClause.of(cause),
+                        Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT))
+                .toReason(
+                        ReasonCode.PERMIT_CONFLICT,
+                        Certainty.POSSIBLE,
+                        new Reason.Conflict(permit.id(), permit.holder(), permit.device()));
+    }
+
+    private boolean isOpening(Command command) {
+        return !command.isClose() && model.getSwitchKind(command.device()).isLoadBreaking();
+    }
+
+    private TrackedPermit getPermit(String permitId) {
+        return requireNonNull(tables.permits().findPermit(permitId));
+    }
+
+    public Reason createReason(ReasonCode code, Command command, String cause) {
+        return createReason(code, command, ReasonClause.of(cause));
+    }
+
+    public Reason createReason(ReasonCode code, Command command, ReasonClause finding) {
+        return createReason(code, command, finding, Remedies.getRemedy(code));
+    }
+
+    public Reason createReason(ReasonCode code, Command command, ReasonClause finding, String remedy) {
+        return formatRefusal(code, command, finding, remedy).toReason(code, Certainty.CERTAIN, null);
+    }
+
+    private RefusalText formatRefusal(ReasonCode code, Command command, ReasonClause finding, String remedy) {
+        return RefusalText.of(model, SwitchMovement.of(model, command), code, finding, remedy);
+    }
+}

@@ -1,0 +1,2 @@
+/** The leader's side of the state machine, and the followers' verification of it. */
+package io.interlock.core.decider;

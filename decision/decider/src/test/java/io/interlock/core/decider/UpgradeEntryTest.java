@@ -1,0 +1,266 @@
+package io.interlock.core.decider;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
+import io.interlock.core.format.FormatLevelException;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.StateSnapshot;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.testing.KnownBugs;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UpgradeEntryTest {
+    private final TestNetworkBuilder network =
+            new TestNetworkBuilder().addSource("G", "bus").addBreaker("Q0", "bus", "bay", Position.CLOSED);
+
+    @Test
+    void recordsTripsOfAModelThatWasActivatedAtLevel1() {
+        TestInterlock interlock = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, FormatLevel.OLDEST);
+        IntStream.rangeClosed(1, 300)
+                .forEach(index -> network.addBreaker("Q" + index, "bus", "bay" + index, Position.CLOSED));
+        interlock.approveChange(interlock.proposeModel(network.buildDefinition()));
+        interlock.reloadFollower();
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        interlock.connectStations();
+
+        interlock.changePoint("Q300", PointValue.OPEN);
+
+        assertThat(interlock.getState().getAlarms())
+                .singleElement()
+                .satisfies(alarm -> assertThat(alarm.points()).containsExactly("Q300"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesTheWithdrawalOfARestoreAtLevel2UnlessItWasReleased(boolean isReleased) {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        createClosingOrder(interlock);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        if (isReleased) {
+            interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+        }
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal() == null).isEqualTo(isReleased);
+    }
+
+    @Test
+    void rejectsTheCloseOfARestoredOrderAtLevel2UntilItsBreakerIsReleased() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        String orderId = createClosingOrder(interlock);
+        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, orderId, false));
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        interlock.connectStations();
+        Request.Command step = AbstractOrderTest.createStep(orderId, "Q0", Action.CLOSE);
+
+        assertThatThrownBy(() -> interlock.submitRequest("alice", step)).hasMessageContaining("the restore");
+
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+        assertThat(((Decision) interlock.submitRequest("alice", step)).reasons())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void keepsTheWithdrawalOfARestoreAtLevel2AfterItsOrderIsCancelled(boolean isUpgraded, boolean isRestoredAgain) {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        restoreAndCancelOrder(interlock);
+        if (isUpgraded) {
+            interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        }
+        if (isRestoredAgain) {
+            interlock.getDecider().decideRestore(new EntryContent.Restore(3, "test"));
+            interlock.connectStations();
+        }
+
+        assertThatThrownBy(() -> submitClosingOrder(interlock)).hasMessageContaining("the restore");
+    }
+
+    @Test
+    void releasesANormallyOpenBreakerThatARestoreAtLevel2HasWithdrawn() {
+        TestInterlock interlock = new TestInterlock(
+                new TestNetworkBuilder()
+                        .addSource("G", "bus")
+                        .addBreaker("Q0", "bus", "bay", Position.OPEN)
+                        .buildDefinition(),
+                RuleModes.DEFAULTS,
+                2);
+        interlock.connectStations();
+        restoreAndCancelOrder(interlock);
+
+        SwitchRelease release = (SwitchRelease) interlock.submitRequest(
+                "alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+
+        assertThat(release.devices()).containsExactly("Q0");
+        assertThat(submitClosingOrder(interlock).reasons()).isEmpty();
+    }
+
+    @Test
+    void endsTheWithdrawalOfARestoreAtLevel2WhenItsBreakerHasMoved() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        restoreAndCancelOrder(interlock);
+
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.CLOSE));
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+
+        assertThatCode(() -> submitClosingOrder(interlock)).doesNotThrowAnyException();
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
+    }
+
+    @Test
+    void withdrawsNothingForARestoreThatALeaderOfFormatLevel2HasLogged() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        createClosingOrder(interlock);
+        interlock.getDecider().decideReport(new EntryContent.Restore(2, "test"));
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        OpenSwitch opening = interlock.getState().findOpenSwitch(0);
+        assertThat(opening).isNotNull();
+        KnownBugs.expectFailure(
+                "operations-5", () -> assertThat(opening.withdrawal()).isNotNull());
+    }
+
+    @Test
+    void withdrawsNothingForAnOrderThatWasCreatedAfterTheRestore() {
+        TestInterlock interlock = createCluster(2);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        createClosingOrder(interlock);
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
+    }
+
+    @Test
+    void defersTheUpgradeUntilAnAcknowledgedBreakerHasMoved() {
+        TestInterlock interlock = createCluster(3);
+        acknowledgeOpening(interlock);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().findOpenSwitch(0).openedBy()).isEqualTo("alice");
+        assertThat(interlock.getState().getAlarms()).isEmpty();
+        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
+    }
+
+    @Test
+    void defersTheUpgradeForAtMostTwoSeconds() {
+        TestInterlock interlock = createCluster(3);
+        Decision opening = acknowledgeOpening(interlock);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        interlock.advanceTime(2_000);
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock
+                        .getState()
+                        .getTables()
+                        .permits()
+                        .findPermit(opening.permitId())
+                        .getPermit()
+                        .state())
+                .isEqualTo(PermitState.DISPATCHED);
+        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
+    }
+
+    private TestInterlock createCluster(int formatLevel) {
+        TestInterlock interlock = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, formatLevel);
+        interlock.connectStations();
+        return interlock;
+    }
+
+    private static String createClosingOrder(TestInterlock interlock) {
+        SwitchingOrder order = (SwitchingOrder) interlock.submitRequest(
+                "alice",
+                new Request.OrderRequest.CreateOrder(
+                        null, "Return", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), false, List.of()));
+        return order.id();
+    }
+
+    private static void restoreAndCancelOrder(TestInterlock interlock) {
+        String orderId = createClosingOrder(interlock);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        interlock.connectStations();
+        interlock.submitRequest("alice", new Request.OrderRequest.CancelOrder(null, orderId, null));
+    }
+
+    private static Decision submitClosingOrder(TestInterlock interlock) {
+        String orderId = createClosingOrder(interlock);
+        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, orderId, false));
+        return (Decision) interlock.submitRequest("alice", AbstractOrderTest.createStep(orderId, "Q0", Action.CLOSE));
+    }
+
+    private static Decision acknowledgeOpening(TestInterlock interlock) {
+        Decision opening = interlock.requestAndDispatch("Q0", Action.OPEN);
+        interlock.reportStatus(opening.station(), opening.permitId(), CommandStatus.ACKNOWLEDGED);
+        return opening;
+    }
+
+    @Test
+    void writesUpgradesAndSnapshotsThatLevel3CannotDecode() {
+        TestInterlock upgraded = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, 3);
+        upgraded.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        StateSnapshot initial =
+                new TestInterlock(network.buildDefinition()).getState().createSnapshot();
+
+        assertThatThrownBy(() -> FormatConverter.requireLevel(upgraded.getLastEntry(), 3))
+                .isInstanceOf(FormatLevelException.class);
+        assertThat(initial.modelVersion()).isPositive();
+    }
+
+    @Test
+    void stopsAtAnUnsupportedLevel() {
+        TestInterlock interlock = new TestInterlock(network.buildDefinition());
+
+        assertThatThrownBy(() -> interlock.getDecider().decideUpgrade(FormatLevel.NEWEST + 1))
+                .hasMessageContaining("needs a newer release");
+    }
+
+    @Test
+    void keepsProposalsAndReadingsOfLevel3() {
+        TestInterlock interlock = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, 3);
+        interlock.connectStations();
+        AdminChange proposal = interlock.proposeModel(network.addNodes("spare").buildDefinition());
+
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+
+        assertThat(interlock.getState().getProposedChanges()).containsExactly(proposal);
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+    }
+}
