@@ -26,7 +26,7 @@ import java.util.zip.GZIPOutputStream;
 public record RecordedHistory(List<Step> steps) {
     private static final int MAX_CHECKPOINT_COUNT = 12;
 
-    /** A log entry, its archive entry and the following state, each encoded, or empty if absent. */
+    /** A log entry, its archive entry and the following state, each encoded, or empty if absent. A step without an entry starts a log. */
     public record Step(byte[] entry, byte[] archiveEntry, byte[] snapshot) {}
 
     static RecordedHistory readFile(Path file) throws IOException {

@@ -17,13 +17,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Replays logs of release 3.1.0 with cases that later releases handle differently. If it fails, make the changed behavior
+ * Replays logs of releases 3.1.0 and 4.0.0, from clusters and from scripted tests. If it fails, make the changed behavior
  * depend on the format level. The fixtures never change.
  */
 class ReleasedHistoryTest {
     static Stream<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures/format-level-3"))) {
-            return files.sorted().toList().stream();
+        try (Stream<Path> files = Files.walk(Path.of("src/test/fixtures"))) {
+            return files.filter(Files::isRegularFile).sorted().toList().stream();
         }
     }
 
@@ -34,6 +34,9 @@ class ReleasedHistoryTest {
         assertThat(steps).anyMatch(step -> step.archiveEntry().length > 0);
         List<InterlockState> states = new ArrayList<>();
         for (RecordedHistory.Step expected : steps) {
+            if (expected.entry().length == 0) {
+                states.clear();
+            }
             boolean isCheckpoint = expected.snapshot().length > 0;
             for (InterlockState state : states) {
                 RecordedHistory.Step actual = RecordedHistory.applyEntry(state, expected.entry(), isCheckpoint);

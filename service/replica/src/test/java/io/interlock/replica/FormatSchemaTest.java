@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the stored and transmitted types, without the elements of higher {@link SinceLevel levels}, with the schemas
- * of releases 1.0.0, 2.0.0 and 3.1.0. If it fails, mark the new element with the newest level. The fixtures never change.
+ * of releases 1.0.0, 2.0.0, 3.1.0 and 4.0.0. If it fails, mark the new element with the newest level. The fixtures never change.
  */
 class FormatSchemaTest {
     private final List<String> lines = new ArrayList<>();
@@ -41,7 +41,7 @@ class FormatSchemaTest {
     private int level;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void marksEveryElementThatAReleasedLevelLacks(int releasedLevel) throws IOException {
         level = releasedLevel;
         describeType("archive", ArchiveEntry.class);

@@ -111,7 +111,9 @@ class ArchitectureTest {
                         "io.interlock.core.kernel..",
                         "io.interlock.core.explain..",
                         "io.interlock.core.prover..",
-                        "io.interlock.core.state..", "io.interlock.core.decider..", "io.interlock.core.analysis..")
+                        "io.interlock.core.state..",
+                        "io.interlock.core.decider..",
+                        "io.interlock.core.analysis..")
                 .check(CLASSES);
     }
 

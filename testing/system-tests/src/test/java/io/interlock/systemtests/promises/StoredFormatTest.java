@@ -20,8 +20,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens the data that release 1.0.0 stored. The replication module has the fixture of the log's own files. */
+/** Opens the data that each release stored. The replication module has the fixture of the log's own files. */
 @ExtendWith(ClusterLogReporter.class)
 class StoredFormatTest {
     private static final Path FIXTURE = Path.of("src/test/fixtures/format-1");
@@ -46,8 +49,21 @@ class StoredFormatTest {
                         "Mismatches: 0");
     }
 
-    @Test
-    void restoresBackupOnRunningField(@TempDir Path directory) {
+    @ParameterizedTest
+    @CsvSource({
+        "release-2.0.0, b7ad3bf70db7cd10c3a8977fc3ac528532f28cc11d184b5676bb905e84ada046",
+        "release-3.0.0, f9d9b4fa8eb420f61746fec9d58161b061cce31b296f1dfd59166f05e273fc94",
+        "release-3.1.0, 6494dc542e09b2d1581aed29e4b895c24ae6577d3ad926c958fea3b58db1ca91",
+        "release-4.0.0, 77ee210a145fda10fc1276dc89d98e54f2ba33e9c607f8f037c1fda28dccd15b"
+    })
+    void derivesTheSameHashChain(String fixtureName, String expectedHash) {
+        assertThat(Cli.runSuccessfully("audit", "verify", "--data", FIXTURE.resolveSibling(fixtureName)))
+                .contains("Hash chain: intact", expectedHash, "7 archived", "0 outside", "Mismatches: 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1", "release-2.0.0", "release-3.0.0", "release-3.1.0", "release-4.0.0"})
+    void restoresBackupOnRunningField(String fixtureName, @TempDir Path directory) {
         try (TestCluster cluster = TestCluster.start(
                 directory, ModelFiles.read(FIXTURE.resolve("model.json")), options -> options.withManualField(true))) {
             for (String id : cluster.getReplicaIds()) {
@@ -56,7 +72,8 @@ class StoredFormatTest {
             }
             DeploymentDirectory files = cluster.getLocalCluster().getDirectory();
             ClusterRecovery.restoreBackup(
-                    FIXTURE.resolve("interlock.backup"), files.readReplicaConfigurations(files.readDeployment()));
+                    FIXTURE.resolveSibling(fixtureName).resolve("interlock.backup"),
+                    files.readReplicaConfigurations(files.readDeployment()));
             cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).restart());
 
             Session auditor = cluster.getClient().openSession(StoredFormatGenerator.TOKEN);
