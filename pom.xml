@@ -42,7 +42,7 @@
 
   <properties>
     <!-- The version of the release. -->
-    <revision>4.0.0</revision>
+    <revision>5.0.0</revision>
     <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>

@@ -11,7 +11,7 @@ public final class FormatLevel {
     public static final int OLDEST = 1;
 
     /** The highest level that this software supports, at which a new cluster starts. */
-    public static final int NEWEST = 4;
+    public static final int NEWEST = 5;
 
     private FormatLevel() {}
 

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the {@link CommandEvaluator} to the tables of the state: ages, tags, section versions and permits. */
 public final class SafetyChecker {
     /** Logged with each decision. It must increase with each release in which any verdict can differ. */
-    public static final int EVALUATOR_VERSION = 4;
+    public static final int EVALUATOR_VERSION = 5;
 
     private final Supervision supervision;
     private final NetworkTables tables;
