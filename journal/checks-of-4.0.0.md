@@ -1,6 +1,6 @@
 # Checks of version 4.0.0
 
-Each ran once, on a 32-core AMD EPYC virtual machine. After 1e517f41, the only change of the product is the undoing of [field-171's fix](bug-field-171-second-event-waits-at-isolated-gateway.md).
+Each ran once, on a 32-core AMD EPYC virtual machine. After 1e517f41, the only change of the product is the undoing of [field-171's fix](bugs/field-171-second-event-waits-at-isolated-gateway.md).
 [Guarantees](../docs/guarantees.md#results) and [performance](../docs/performance.md) have the figures of the fault checks and timings.
 
 | Check | Commit | Result |
@@ -11,7 +11,7 @@ Each ran once, on a 32-core AMD EPYC virtual machine. After 1e517f41, the only c
 
 ## Failures that were not traced
 
-- **200 faults, `TRIP_RECORDS`.** The ten listed violations are breakers with one recorded opening too many, as in [overflow-repeats-trip](bug-overflow-repeats-trip.md). The load average was 70 to 100,
+- **200 faults, `TRIP_RECORDS`.** The ten listed violations are breakers with one recorded opening too many, as in [overflow-repeats-trip](bugs/overflow-repeats-trip.md). The load average was 70 to 100,
   so the run's times say little. 523 of its late or failed answers had no fault.
 - **36 faults on 886509e6, `OPENING_EXCEPTION`.** An opening was `UNDELIVERABLE` at a station that the checker took for fresh. The record was not kept. The two later runs passed that row.
 - **36 faults on 5e849a5f, `ANSWER_TIME`.** The late answers after a pause of both gateways were gone. Four others had no fault, while the cores waited 841 s for the host.

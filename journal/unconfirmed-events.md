@@ -34,7 +34,7 @@ took effect only at the next poll; and any earlier change on a connection, howev
 
 - An RTU that does not repeat unacknowledged events loses one whose gateway dies before reporting it.
 - An event that t2 forced is lost if its gateway reaches no other process before it dies. That matters only for a cache of over 10 s.
-- Mixed seed 1281 believed that cache before the last version of the table, which [fixed it](bug-known-bug-10-buffered-events.md#seed-1281).
+- Mixed seed 1281 believed that cache before the last version of the table, which [fixed it](bugs/known-bug-10-buffered-events.md#seed-1281).
   10,000 mixed seeds on 574efe3d had no wrong reading.
 
 ## Second reading

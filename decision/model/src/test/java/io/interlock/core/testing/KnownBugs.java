@@ -2,7 +2,7 @@ package io.interlock.core.testing;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** Marks the assertions that fail because of the README's known issues. */
+/** Marks the assertions that fail because of the bugs in docs/known-issues.md. */
 public final class KnownBugs {
     private KnownBugs() {}
 

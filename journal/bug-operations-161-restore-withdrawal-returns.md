@@ -1,10 +1,0 @@
-# At format level 2, the withdrawal of a restore returned after a release
-
-- **Found by:** The model-run test of the [earlier fix](bug-lead-restored-order-closes-at-level-2.md), on a real cluster.
-- **Symptom:** After a release, a close and a commanded opening, a new order's close got status 409.
-- **Cause:** The leader tested only the release of the current opening, and a movement ends a release.
-- **Fix:** The archived withdrawal has the network version of the restore, in a field that level 2 already has. Its switches were open then,
-  so a movement with a greater version proves a close, which also ends the withdrawal at level 4. A later trip needs its own release.
-- **Cost:** None known.
-- **Test:** `UpgradeEntryTest.endsTheWithdrawalOfARestoreAtLevel2WhenItsBreakerHasMoved` failed without the fix.
-- **Rerun:** On a real cluster, in one run, the close was dispatched.

@@ -1,0 +1,20 @@
+# Known bug 21: The rolling upgrade from 2.0.0 fails its check
+
+**Found by** `scripts/upgrade-check 8ea9b08`, gateways first: 159 of 20,527 requests failed under saturated leaders of 2.0.0. See [the format level](../format-level.md).
+
+**Open: reproduced in one run, on a busy host.** Each row is one run on a 32-core AMD EPYC virtual machine, without the audits and restores. All but the last include the fixes of
+[the island proofs](upgrade-check-island-proofs.md), [the trip search](fault-check-trip-search.md) and [the lists of times](journal-rate-limit.md).
+
+| From | Order | Status 429, probes included | Late, of about 20,400 | Slowest, ms | Seconds for which the cores waited for the host |
+| --- | --- | --- | --- | --- | --- |
+| 3.1.0 | gateways first | 0 | 0 | 204 | 4 |
+| 3.1.0 | replicas first | 0 | 0 | 183 | 17 |
+| 2.0.0 | replicas first | 0 | 4 | 298 | 41 |
+| 2.0.0 | gateways first | **198** | **998** | failed | 224 |
+| 3.1.0, without the last fix | gateways first | the load ended before the upgrade | | | 2,993 |
+
+**What remains.** We did not keep the times of the 198 failures, so they may belong to the leaders of 2.0.0 or to the new ones. That run had an election 4 s after the upgrade, and 11 decisions
+of 51 to 113 ms after it.
+
+**No expected-to-fail test.** The known cause is CPU time on the state thread of 2.0.0. No change to this release could make a test of that pass, and
+`scripts/upgrade-check` fails or passes with the load of the machine. `OverloadTest` covers the share of the state thread that this release's leader leaves to requests.
