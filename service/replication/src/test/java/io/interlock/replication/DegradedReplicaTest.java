@@ -107,14 +107,13 @@ class DegradedReplicaTest {
     }
 
     @Test
-    void acceptsAFormerVoterOfAnOlderReleaseAtTheRegisteredAddress() {
+    void acceptsAFormerVoterAtTheRegisteredAddress() {
         cluster.crashReplica("r3");
         Map<String, byte[]> firstDisk = cluster.getDisk("r3").copyFiles();
         cluster.getDisk("r3").replaceFiles(Map.of());
         cluster.waitUntil(cluster.startReplica("r3")::isClean);
         cluster.crashReplica("r3");
         cluster.getDisk("r3").replaceFiles(firstDisk);
-        cluster.legacyAddresses = List.of("r3:7000");
 
         cluster.waitUntil(cluster.startReplica("r3")::isClean);
     }
@@ -151,10 +150,8 @@ class DegradedReplicaTest {
     }
 
     /** The addresses in the configurations of r1 and r2 still name the old host. */
-    @ParameterizedTest
-    @ValueSource(strings = {"", "r3:7000", "r3:7001", "r3:7000 r3:7001"})
-    void prefersTheSuccessorOfAReplacedHostAfterEachRestart(String legacyAddresses) {
-        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+    @Test
+    void prefersTheSuccessorOfAReplacedHostAfterEachRestart() {
         SimulatedLogMember oldHost = replaceAndRestartHost();
 
         for (String id : List.of("r2", "r3", "r1", "r2", "r1", "r3")) {
@@ -167,10 +164,8 @@ class DegradedReplicaTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "r3:7000"})
-    void admitsANewDiskAtTheRegisteredAddressWhileAReplacedHostRuns(String legacyAddress) {
-        cluster.legacyAddresses = List.of(legacyAddress);
+    @Test
+    void admitsANewDiskAtTheRegisteredAddressWhileAReplacedHostRuns() {
         SimulatedLogMember oldHost = replaceAndRestartHost();
         cluster.crashReplica("r3");
         cluster.getDisk("r3").replaceFiles(Map.of());
@@ -183,10 +178,8 @@ class DegradedReplicaTest {
         assertThat(oldHost.isReady()).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "r3:7000", "r3:7001", "r3:7000 r3:7001"})
-    void ignoresAReplacedHostWithAnEmptyDisk(String legacyAddresses) {
-        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+    @Test
+    void ignoresAReplacedHostWithAnEmptyDisk() {
         replaceHost("r3");
         SimulatedLogMember oldHost = startOldHost("r3", new SimulatedStorage(1));
 
@@ -221,9 +214,8 @@ class DegradedReplicaTest {
 
     /** The successor has the longest log, and is elected only if it sees that the disk of r1 is empty. */
     @ParameterizedTest
-    @CsvSource({"r3:7000 r3:7001, false", "r3:7000, false", "r3:7001, false", "'', true"})
-    void connectsAnEmptyReplicaToTheSuccessorOfAReplacedHost(String legacyAddresses, boolean isOldDiskEmpty) {
-        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+    @ValueSource(booleans = {false, true})
+    void connectsAnEmptyReplicaToTheSuccessorOfAReplacedHost(boolean isOldDiskEmpty) {
         SimulatedStorage oldDisk = replaceHost("r3");
         startOldHost("r3", isOldDiskEmpty ? new SimulatedStorage(1) : oldDisk);
         cluster.crashReplica("r2");
@@ -241,9 +233,8 @@ class DegradedReplicaTest {
 
     /** Only r3 has the last commits, so r1 and r2 must wait for it. */
     @ParameterizedTest
-    @CsvSource({"'', false", "r3:7000, false", "'', true", "r3:7000, true"})
-    void formsNoRecoveryQuorumBecauseOfAReplacedHost(String legacyAddress, boolean isOldDiskEmpty) {
-        cluster.legacyAddresses = List.of(legacyAddress);
+    @ValueSource(booleans = {false, true})
+    void formsNoRecoveryQuorumBecauseOfAReplacedHost(boolean isOldDiskEmpty) {
         SimulatedStorage oldDisk = replaceHost("r3");
         startOldHost("r3", isOldDiskEmpty ? new SimulatedStorage(1) : oldDisk);
         cluster.runForMs(500);
@@ -487,10 +478,8 @@ class DegradedReplicaTest {
         assertThat(oldHost.isReady()).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"r3:7000 r3:7001", "r3:7000", "r3:7001"})
-    void connectsAnEmptyReplicaToALeaderWhoseOldHostRuns(String legacyAddresses) {
-        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
+    @Test
+    void connectsAnEmptyReplicaToALeaderWhoseOldHostRuns() {
         replaceAndRestartHost();
         cluster.runForMs(500);
         cluster.awaitSuccess(leader.log.transferLeadershipTo("r3"));

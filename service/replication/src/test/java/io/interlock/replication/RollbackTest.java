@@ -3,12 +3,10 @@ package io.interlock.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.testing.KnownBugs;
-import io.interlock.replication.model.LogPosition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that is rolled back to an earlier configuration. {@link CommitHistory} fails a test with two histories. */
@@ -16,11 +14,9 @@ class RollbackTest {
     private SimulatedLogCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"false, ''", "true, ''", "false, r2:7000", "true, r2:7000"})
-    void formsNoQuorumWithARemovedReplicaAfterACompletedDiskReplacement(
-            boolean isReplacementRestarted, String legacyAddress) {
+    @ValueSource(booleans = {false, true})
+    void formsNoQuorumWithARemovedReplicaAfterACompletedDiskReplacement(boolean isReplacementRestarted) {
         cluster = new SimulatedLogCluster(1, 3).startAll();
-        cluster.legacyAddresses = List.of(legacyAddress);
         Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
         cluster.runForMs(100);
         cluster.crashReplica("r3");
@@ -90,42 +86,9 @@ class RollbackTest {
         assertThat(cluster.listLiveReplicas()).hasSize(2);
     }
 
-    /** r2 stands for release 2.0.0, which needs no vote but that of r1 while its configuration has two voters. */
-    @ParameterizedTest
-    @ValueSource(strings = {"", "r3:7000"})
-    void deniesACandidateOfAnOlderReleaseTheVoteThatTheWitnessWouldDeny(String legacyAddress) {
-        cluster = new SimulatedLogCluster(1, 2).startAll();
-        cluster.installDurationNs = 500 * SimulatedLogCluster.MILLISECOND_NS;
-        cluster.runForMs(2_000);
-        cluster.startReplica("r3");
-        cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", SimulatedLogCluster.formatAddress("r3")));
-        cluster.runForMs(300);
-        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
-        ReplicationStatus oldStatus = cluster.getLeader().log.getStatus();
-        cluster.awaitConvergence();
-        cluster.runForMs(300);
-        cluster.crashAll();
-        rollBackDisk(oldImage);
-        LegacyCandidate candidate = new LegacyCandidate(cluster, "r2", "r1");
-        LogPosition outdated = new LogPosition((int) oldStatus.term(), oldStatus.lastIndex() + 5);
-
-        assertThat(candidate.requestVote(outdated)).as("without the witness").isFalse();
-        cluster.legacyAddresses = List.of(legacyAddress);
-        cluster.startReplica("r3");
-        assertThat(candidate.requestVote(outdated)).as("behind the witness").isFalse();
-        assertThat(candidate.requestVote(new LogPosition(outdated.term(), 1_000_000)))
-                .isTrue();
-    }
-
-    /**
-     * Voters of 2.0.0 ask no witness. The model for them is a stand-in with the log that r3 had as a learner: it refuses no
-     * vote, so r1 and r2 decide alone. Only r3, which they promoted, runs this release.
-     */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsTheCommitsOfAThirdVoterThatJoinedTwoOfAnOlderRelease(boolean isWitnessAsked) {
+    @Test
+    void keepsTheCommitsOfAThirdVoterThatJoinedTwo() {
         cluster = new SimulatedLogCluster(1, 2);
-        cluster.legacyAddresses = List.of("r1:7000", "r2:7000");
         cluster.startAll().runForMs(2_000);
         assertThat(cluster.getLeader().id).isEqualTo("r1");
         SimulatedLogMember joiner = cluster.startReplica("r3");
@@ -133,29 +96,20 @@ class RollbackTest {
         cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", SimulatedLogCluster.formatAddress("r3")));
         cluster.waitUntil(() -> joiner.installCount > 0);
         Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
-        Map<String, byte[]> learnerImage = cluster.getDisk("r3").copyFiles();
         cluster.crashReplica("r2");
         cluster.runForMs(1_000);
         cluster.crashAll();
         cluster.loadBatchSize = 0;
-        if (!isWitnessAsked) {
-            cluster.getDisk("r3").replaceFiles(learnerImage);
-        }
 
         rollBackDisk(oldImage);
         List.of("r2", "r3").forEach(cluster::startReplica);
         cluster.waitUntil(() -> cluster.findLeader().isPresent());
 
-        if (isWitnessAsked) {
-            cluster.assertNoLeaderLacksCommits();
-        } else {
-            KnownBugs.expectFailure("known bug 9", cluster::assertNoLeaderLacksCommits);
-        }
+        cluster.assertNoLeaderLacksCommits();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"r2:7000", "r2:7000 r3:7000"})
-    void electsACandidateOfAnOlderReleaseThatHasTheLongestLog(String legacyAddresses) {
+    @Test
+    void electsTheCandidateWithTheLongestLogWhileAThirdVoterJoins() {
         cluster = new SimulatedLogCluster(1, 2).startAll();
         cluster.runForMs(500);
         cluster.awaitSuccess(cluster.getLeader().log.transferLeadershipTo("r2"));
@@ -168,7 +122,6 @@ class RollbackTest {
         cluster.runForMs(50);
         cluster.crashAll();
         cluster.world.heal();
-        cluster.legacyAddresses = List.of(legacyAddresses.split(" ", -1));
 
         List.of("r1", "r2", "r3").forEach(cluster::startReplica);
 
@@ -177,13 +130,12 @@ class RollbackTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"r1 r2 r3", "r1", "r3"})
-    void recoversWhileANewDiskOfAnOlderReleaseCatchesUp(String restartedIds) {
+    void recoversWhileANewDiskCatchesUp(String restartedIds) {
         cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.runForMs(2_000);
         assertThat(cluster.getLeader().id).isEqualTo("r1");
         cluster.crashReplica("r2");
         cluster.getDisk("r2").replaceFiles(Map.of());
-        cluster.legacyAddresses = List.of("r2:7000");
         SimulatedLogMember learner = cluster.startReplica("r2");
         cluster.waitUntil(() -> learner.log.getStatus().commitIndex() > 0);
         List<String> ids = List.of(restartedIds.split(" ", -1));

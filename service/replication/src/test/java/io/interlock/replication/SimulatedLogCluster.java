@@ -34,9 +34,6 @@ final class SimulatedLogCluster {
     /** The number of entries appended every 5 ms. */
     int loadBatchSize = 1;
 
-    /** The listen addresses of the processes that start with the hellos and heartbeats of release 3.1.0. */
-    List<String> legacyAddresses = List.of();
-
     Predicate<String> isExpectedFailure = message -> false;
 
     SimulatedLogCluster(long seed, int replicaCount) {

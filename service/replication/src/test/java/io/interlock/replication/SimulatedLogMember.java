@@ -3,7 +3,6 @@ package io.interlock.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.consensus.ReplicatedLogs;
-import io.interlock.replication.peer.LegacyNetwork;
 import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
@@ -56,9 +55,7 @@ final class SimulatedLogMember implements LogListener {
                         this::executeInApplication,
                         diskExecutor,
                         task -> diskExecutor.execute(isBackgroundHung ? () -> {} : task),
-                        cluster.legacyAddresses.contains(settings.listenAddress())
-                                ? new LegacyNetwork(network)
-                                : network,
+                        network,
                         disk,
                         cluster.world.createRandom()));
         log.start(this);

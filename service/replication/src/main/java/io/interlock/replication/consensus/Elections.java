@@ -32,7 +32,6 @@ final class Elections {
     private final Quorums quorums;
     private final RandomGenerator random;
     private final BooleanSupplier isLeaderTimeoutExtended;
-    private final WitnessProbes witnessProbes = new WitnessProbes(Integer.MAX_VALUE);
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
@@ -90,7 +89,6 @@ final class Elections {
         } else if (durableLog.isHardStateDurable()) {
             leaderlessTicks++;
             backoffTicks = Math.max(0, backoffTicks - 1);
-            quorums.probeNewDisks();
             requestPreVotes();
         }
     }
@@ -132,10 +130,6 @@ final class Elections {
     }
 
     void onVoteRequest(Peer candidate, RequestVote request) {
-        if (!quorums.isVoteAllowed(
-                candidate, request.getLastPosition(), witness -> witnessProbes.requestGrant(witness, request))) {
-            return;
-        }
         Candidate requester = new Candidate(candidate.getMemberId(), request);
         if (request.kind() == VoteKind.PRE_VOTE && isOutranked(requester)) {
             // The candidate has lost the leader too, so it will now grant a pre-vote that it may have refused before.
@@ -164,8 +158,6 @@ final class Elections {
     }
 
     void onVote(Peer voter, Vote vote) {
-        witnessProbes.onVote(voter, vote);
-        quorums.onVote(voter, vote);
         RequestVote request = campaign;
         if (request != null
                 && vote.isGranted()

@@ -80,8 +80,7 @@ final class Leadership {
         }
         return (state.isLeader() && state.term() >= term)
                 || state.commitIndex() > log.getLastIndex()
-                || (state.log() != null
-                        && state.commitIndex() >= log.getBaseIndex()
+                || (state.commitIndex() >= log.getBaseIndex()
                         && state.log().commitTerm() != log.getTermAt(state.commitIndex()));
     }
 

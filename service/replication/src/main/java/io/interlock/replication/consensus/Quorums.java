@@ -4,9 +4,6 @@ import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
-import io.interlock.replication.peer.ConsensusMessage.RequestVote;
-import io.interlock.replication.peer.ConsensusMessage.Vote;
-import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
@@ -30,7 +27,6 @@ import java.util.function.Predicate;
 final class Quorums {
     private final RaftCore raft;
     private final PeerNetwork network;
-    private final WitnessProbes newDiskProbes = new WitnessProbes(Integer.MAX_VALUE / 2);
     private boolean isSelfSuspect = true;
 
     Quorums(RaftCore raft, PeerNetwork network) {
@@ -111,29 +107,6 @@ final class Quorums {
     }
 
     /**
-     * Asks each member that is connected with a different disk, and whose heartbeats do not describe its log, for a pre-vote.
-     * A disk that has become a voter in a later configuration than this log's refuses it.
-     */
-    void probeNewDisks() {
-        LogPosition lastPosition = raft.getLog().getLastPosition();
-        for (MemberId member : raft.getMembership().listMembers()) {
-            Peer peer = network.findReplica(member.replicaId());
-            if (peer != null
-                    && hasNewDisk(member)
-                    && peer.getState().log() == null
-                    && peer.getState().hasBeenVoter()) {
-                newDiskProbes.requestGrant(
-                        peer,
-                        new RequestVote(VoteKind.PRE_VOTE, /* term= */ 0, lastPosition.index(), lastPosition.term()));
-            }
-        }
-    }
-
-    void onVote(Peer voter, Vote vote) {
-        newDiskProbes.onVote(voter, vote);
-    }
-
-    /**
      * Returns whether a replica that is no voter here, and so refuses no vote, has entries beyond {@code lastPosition}.
      * After a rollback, the configuration here can lack the actual voters.
      */
@@ -142,25 +115,6 @@ final class Quorums {
                 .anyMatch(peer -> !raft.getMembership().voters().contains(peer.getMemberId())
                         && peer.isResponsive()
                         && peer.getState().isAheadOf(lastPosition));
-    }
-
-    /**
-     * A candidate of an older release may ask no witness, so its voter checks the witnesses instead. Returns false unless
-     * their heartbeats, or else {@code wouldGrantVote}, prove that {@code lastPosition} of {@code candidate} suffices for a
-     * recovery.
-     */
-    boolean isVoteAllowed(Peer candidate, LogPosition lastPosition, Predicate<Peer> wouldGrantVote) {
-        if (candidate.getState().log() != null
-                || (!isSelfSuspect && !candidate.getState().isSuspect())) {
-            return true;
-        }
-        return !isNonVoterAheadOf(lastPosition)
-                && listWitnesses().stream()
-                        .filter(witness -> !witness.equals(candidate.getMemberId()) && !witness.equals(raft.getSelf()))
-                        .map(network::findMember)
-                        .allMatch(peer -> peer != null
-                                && peer.isResponsive()
-                                && (peer.getState().log() != null || wouldGrantVote.test(peer)));
     }
 
     /**
@@ -177,16 +131,8 @@ final class Quorums {
         if (!network.isAtRegisteredAddress(peer)) {
             return false;
         }
-        if (!state.hasBeenVoter()) {
-            return true;
-        }
-        LogPosition lastPosition = raft.getLog().getLastPosition();
-        if (state.log() != null) {
-            return !state.log().lastPosition().isAfter(lastPosition);
-        }
-        // A leader's follower refuses pre-votes, but only a later term can put it ahead of that leader.
-        return !state.isAheadOf(lastPosition)
-                && (raft.isLeader() ? state.term() <= raft.getTerm() : newDiskProbes.hasGrant(peer, lastPosition));
+        return !state.hasBeenVoter()
+                || !state.log().lastPosition().isAfter(raft.getLog().getLastPosition());
     }
 
     private List<Peer> listConnectedPeers(List<MemberId> members) {

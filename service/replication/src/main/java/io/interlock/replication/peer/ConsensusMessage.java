@@ -3,7 +3,6 @@ package io.interlock.replication.peer;
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.LogPosition;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A consensus message. Its sender is the authenticated peer of the connection, never a field. */
 public sealed interface ConsensusMessage {
@@ -11,7 +10,6 @@ public sealed interface ConsensusMessage {
      * The heartbeat between any two replicas. It never waits for the disk.
      *
      * @param hasLeader whether the sender hears from the leader of {@code term}, or is that leader and hears a quorum
-     * @param log null if the sender runs release 3.1.0 or older
      */
     record PeerState(
             int term,
@@ -20,20 +18,20 @@ public sealed interface ConsensusMessage {
             boolean isSuspect,
             boolean isReady,
             long commitIndex,
-            @Nullable LogSummary log)
+            LogSummary log)
             implements ConsensusMessage {
         /** What is assumed of a peer until its first heartbeat. */
-        public static final PeerState UNKNOWN = new PeerState(0, false, false, true, false, 0, null);
+        public static final PeerState UNKNOWN = new PeerState(
+                0, false, false, true, false, 0, new LogSummary(0, LogPosition.ORIGIN, LogPosition.ORIGIN, false));
 
         /** Returns whether the sender has entries that a candidate whose log ends at {@code lastPosition} must not lack. */
         public boolean isAheadOf(LogPosition lastPosition) {
             return commitIndex > lastPosition.index()
-                    || (log != null && log.minCandidatePosition().isAfter(lastPosition));
+                    || log.minCandidatePosition().isAfter(lastPosition);
         }
 
-        /** Without a summary, only an empty log proves that the sender's disk has never been a voter. */
         public boolean hasBeenVoter() {
-            return log == null ? commitIndex > 0 : log.hasBeenVoter();
+            return log.hasBeenVoter();
         }
     }
 

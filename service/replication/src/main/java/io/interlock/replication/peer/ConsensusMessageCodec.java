@@ -83,13 +83,8 @@ final class ConsensusMessageCodec {
                         input.readBoolean(),
                         input.readBoolean(),
                         input.readIndex(),
-                        input.hasRemaining()
-                                ? new LogSummary(
-                                        input.readInt(),
-                                        input.readPosition(),
-                                        input.readPosition(),
-                                        input.readBoolean())
-                                : null);
+                        new LogSummary(
+                                input.readInt(), input.readPosition(), input.readPosition(), input.readBoolean()));
             case APPEND -> readAppend(input);
             case APPEND_ACCEPTED -> new AppendAccepted(input.readInt(), input.readIndex(), input.readIndex());
             case APPEND_REJECTED -> new AppendRejected(input.readInt(), input.readIndex(), input.readInt());
@@ -103,7 +98,6 @@ final class ConsensusMessageCodec {
         };
     }
 
-    /** Releases up to 3.1.0 ignore the bytes after {@code commitIndex}. */
     private static Encoder writePeerState(Encoder output, PeerState state) {
         output.writeByte(PEER_STATE)
                 .writeInt(state.term())
@@ -113,12 +107,10 @@ final class ConsensusMessageCodec {
                 .writeBoolean(state.isReady())
                 .writeLong(state.commitIndex());
         LogSummary log = state.log();
-        return log == null
-                ? output
-                : output.writeInt(log.commitTerm())
-                        .writePosition(log.lastPosition())
-                        .writePosition(log.minCandidatePosition())
-                        .writeBoolean(log.hasBeenVoter());
+        return output.writeInt(log.commitTerm())
+                .writePosition(log.lastPosition())
+                .writePosition(log.minCandidatePosition())
+                .writeBoolean(log.hasBeenVoter());
     }
 
     private static Append readAppend(Decoder input) {

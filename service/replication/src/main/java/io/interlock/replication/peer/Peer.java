@@ -37,12 +37,11 @@ public final class Peer {
 
     private final MemberId memberId;
     private final long bootNonce;
-    private final boolean acceptsCopies;
     private final EventLoop loop;
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
-    /** The peer's own {@code peers} entry, which may name another host. Empty for 3.1.0, which does not send it. */
+    /** The peer's own {@code peers} entry, which may name another host. */
     private final String configuredAddress;
 
     private final Set<String> dialedAddresses = new HashSet<>();
@@ -65,7 +64,6 @@ public final class Peer {
         this.memberId = new MemberId(replicaId, hello.diskId());
         this.configuredAddress = hello.address();
         this.bootNonce = hello.bootNonce();
-        this.acceptsCopies = hello.acceptsCopies();
         this.loop = loop;
     }
 
@@ -156,7 +154,6 @@ public final class Peer {
     /** Of two disks of one replica, leaders have sent later entries only to the successor. */
     boolean isSupersededBy(PeerFrame.Hello hello) {
         return hello.diskId() != memberId.diskId()
-                && state.log() != null
                 && state.hasBeenVoter()
                 && hello.lastPosition().isAfter(state.log().lastPosition());
     }
@@ -188,7 +185,7 @@ public final class Peer {
     }
 
     void startSendingCopies() {
-        remainingCopyTicks = acceptsCopies ? Ticks.COPY_PERIOD : 0;
+        remainingCopyTicks = Ticks.COPY_PERIOD;
     }
 
     /** Counts a frame of the control connection, and returns false if its copy was delivered already. */

@@ -25,13 +25,7 @@ sealed interface PeerFrame {
      * @param address the sender's address in its own configuration, or empty if unknown
      */
     record Hello(
-            Channel channel,
-            long incarnation,
-            long diskId,
-            long bootNonce,
-            boolean acceptsCopies,
-            LogPosition lastPosition,
-            String address)
+            Channel channel, long incarnation, long diskId, long bootNonce, LogPosition lastPosition, String address)
             implements PeerFrame {}
 
     /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
@@ -53,7 +47,7 @@ sealed interface PeerFrame {
                         .writeLong(hello.incarnation())
                         .writeLong(hello.diskId())
                         .writeLong(hello.bootNonce())
-                        .writeBoolean(hello.acceptsCopies())
+                        .writeBoolean(true)
                         .writePosition(hello.lastPosition())
                         .writeString(hello.address());
             case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
@@ -86,14 +80,14 @@ sealed interface PeerFrame {
             throw new CorruptDataException(
                     "the peer uses protocol version " + version + ", expected " + PROTOCOL_VERSION);
         }
-        // Release 1.0.0 neither writes nor reads the last three fields, and releases up to 3.1.0 the last two.
-        return new Hello(
-                input.readEnum(Channel.values()),
-                input.readLong(),
-                input.readLong(),
-                input.readLong(),
-                input.hasRemaining() && input.readBoolean(),
-                input.hasRemaining() ? input.readPosition() : LogPosition.ORIGIN,
-                input.hasRemaining() ? input.readString() : "");
+        Channel channel = input.readEnum(Channel.values());
+        long incarnation = input.readLong();
+        long diskId = input.readLong();
+        long bootNonce = input.readLong();
+        // Every supported release accepts copies, and 4.0.0 still reads the flag that says so.
+        if (!input.hasRemaining() || !input.readBoolean() || !input.hasRemaining()) {
+            throw new CorruptDataException("the peer runs a release before 4.0.0; upgrade it to 4.0.0 first");
+        }
+        return new Hello(channel, incarnation, diskId, bootNonce, input.readPosition(), input.readString());
     }
 }

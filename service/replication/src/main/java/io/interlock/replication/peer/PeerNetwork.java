@@ -143,7 +143,6 @@ public final class PeerNetwork {
                 state.incarnation(),
                 state.self().diskId(),
                 bootNonce,
-                true,
                 lastPosition.get(),
                 settings.seedAddresses().getOrDefault(settings.replicaId(), ""));
     }
@@ -201,12 +200,12 @@ public final class PeerNetwork {
     }
 
     /**
-     * Releases up to 3.1.0 do not tell where their log ends, so this replica's configuration decides between two disks.
+     * An empty log has no position to compare, so this replica's configuration decides between two disks.
      * That may be rolled back, in which case the actual voter has later entries than this replica.
      */
     private boolean isReplacedInLog(Peer previous, PeerFrame.Hello hello) {
         PeerState state = previous.getState();
-        return (state.log() == null || hello.lastPosition().equals(LogPosition.ORIGIN))
+        return hello.lastPosition().equals(LogPosition.ORIGIN)
                 && state.hasBeenVoter()
                 && isOutdatedNonMember(previous)
                 && membership
@@ -227,11 +226,11 @@ public final class PeerNetwork {
     /**
      * An empty replica has no configuration, and its seed addresses may name a replaced host. An election may need its
      * session with the successor, so two disks of one id alternate until one of them has a leader. Another empty disk gets
-     * no turn, because it cannot be elected. A hello of 3.1.0, which has no address, does not tell whether its disk is empty.
+     * no turn, because it cannot be elected.
      */
     private boolean isRotationDue(Peer previous, PeerFrame.Hello hello) {
         return lastPosition.get().index() == 0
-                && (hello.lastPosition().index() > 0 || hello.address().isEmpty())
+                && hello.lastPosition().index() > 0
                 && hello.diskId() != previous.getMemberId().diskId()
                 && !previous.getState().isLeader()
                 && !previous.getState().hasLeader()

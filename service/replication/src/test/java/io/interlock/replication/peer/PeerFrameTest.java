@@ -23,11 +23,14 @@ import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The wire format between replicas. */
 class PeerFrameTest {
@@ -66,6 +69,17 @@ class PeerFrameTest {
                 .hasMessageStartingWith("entry 7 of term 1 cannot follow entry 5");
     }
 
+    /** Release 1.0.0 ends its hello 17 bytes earlier, and releases up to 3.1.0 16. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 17})
+    void rejectsTheHelloOfAReleaseBeforeVersion4(int missingByteCount) {
+        byte[] bytes =
+                PeerFrame.encodeFrame(new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, ""));
+
+        assertThatThrownBy(() -> PeerFrame.decodeFrame(Arrays.copyOf(bytes, bytes.length - missingByteCount)))
+                .hasMessageContaining("release before 4.0.0");
+    }
+
     private static List<PeerFrame> generateFrames(RandomGenerator random) {
         int term = random.nextInt(2, Integer.MAX_VALUE);
         long index = random.nextLong(1L << 62);
@@ -85,13 +99,11 @@ class PeerFrameTest {
                         random.nextBoolean(),
                         random.nextBoolean(),
                         index,
-                        random.nextBoolean()
-                                ? null
-                                : new LogSummary(
-                                        term,
-                                        new LogPosition(term, index + 1),
-                                        new LogPosition(term - 1, index),
-                                        random.nextBoolean())),
+                        new LogSummary(
+                                term,
+                                new LogPosition(term, index + 1),
+                                new LogPosition(term - 1, index),
+                                random.nextBoolean())),
                 new Append(term, index, term - 1, index + 1, index + 2, entries),
                 new AppendAccepted(term, index, index + 1),
                 new AppendRejected(term, index, term - 1),
@@ -106,7 +118,6 @@ class PeerFrameTest {
                         random.nextLong(),
                         random.nextLong(),
                         random.nextLong(),
-                        random.nextBoolean(),
                         new LogPosition(term, index),
                         "host:1"),
                 new PeerFrame.Copy(index, bytes),
