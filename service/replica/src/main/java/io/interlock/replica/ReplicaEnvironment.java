@@ -3,6 +3,7 @@ package io.interlock.replica;
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.core.state.ModelCache;
+import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
@@ -45,4 +46,5 @@ public record ReplicaEnvironment(
         InstantSource wallClock,
         RandomGenerator random,
         MeterRegistry meterRegistry,
+        RequestTracer tracer,
         BiConsumer<String, Throwable> fatalErrorHandler) {}

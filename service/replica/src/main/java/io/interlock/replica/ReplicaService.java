@@ -9,6 +9,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.state.InterlockState;
+import io.interlock.replica.tracing.RequestTracer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -70,6 +71,8 @@ public interface ReplicaService {
     CompletableFuture<Optional<Permit>> findPermit(String user, String permitId);
 
     ReplicaStatus getStatus();
+
+    RequestTracer getTracer();
 
     /** Adds the replica that listens at {@code address}, or changes its address. The journal names {@code user}. The caller checks authorization. */
     CompletableFuture<Void> addMember(String user, String replicaId, String address);

@@ -3,6 +3,7 @@ package io.interlock.replica.commit;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaMetrics;
 import io.interlock.replica.ReplicaSettings;
+import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.transport.EventLoop;
 
 /** The parts that the components of one replica share. */
@@ -20,6 +21,10 @@ public record ReplicaContext(
                 new CommittedState(environment, preloaded),
                 new ReadBarrier(environment.stateLoop(), environment.log(), settings.requestTimeoutMs()),
                 ReplicaMetrics.registerMeters(environment.meterRegistry()));
+    }
+
+    public RequestTracer getTracer() {
+        return environment.tracer();
     }
 
     public EventLoop getLoop() {

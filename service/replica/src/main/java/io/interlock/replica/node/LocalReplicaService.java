@@ -17,6 +17,7 @@ import io.interlock.core.format.FormatLevelException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.UserDirectory;
+import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.Backup;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
@@ -30,6 +31,7 @@ import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.reads.QueryRunner;
 import io.interlock.replica.routing.OperationRouter;
+import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Optional;
@@ -148,6 +150,11 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
+    public RequestTracer getTracer() {
+        return context.getTracer();
+    }
+
+    @Override
     public ReplicaStatus getStatus() {
         return statusTracker.getStatus();
     }
@@ -202,17 +209,29 @@ final class LocalReplicaService implements ReplicaService {
         }
         CompletableFuture<Resource> reply = new CompletableFuture<>();
         long nowNs = context.getLoop().getMonotonicTimeNs();
-        context.getLoop()
-                .execute(() -> router.routeOperation(
-                        operation,
-                        credential.tokenHash(),
-                        nowNs + MILLISECONDS.toNanos(Math.min(timeoutMs, credential.validityMs())),
-                        nowNs + MILLISECONDS.toNanos(timeoutMs),
-                        result -> replies.deliverReply(() -> {
+        enterPhase(operation, RequestPhase.QUEUED);
+        context.getLoop().execute(() -> {
+            enterPhase(operation, RequestPhase.ROUTING);
+            router.routeOperation(
+                    operation,
+                    credential.tokenHash(),
+                    nowNs + MILLISECONDS.toNanos(Math.min(timeoutMs, credential.validityMs())),
+                    nowNs + MILLISECONDS.toNanos(timeoutMs),
+                    result -> {
+                        enterPhase(operation, RequestPhase.REPLYING);
+                        replies.deliverReply(() -> {
                             limiter.release(user);
                             result.completeFuture(reply);
-                        })));
+                        });
+                    });
+        });
         return reply;
+    }
+
+    private void enterPhase(LeaderOperation operation, RequestPhase phase) {
+        if (operation instanceof LeaderOperation.Decide(Submission submission)) {
+            context.getTracer().enterPhase(submission, phase);
+        }
     }
 
     /** Moves the archive lookup of a new {@code requestId} from the leader's state thread to the caller's. */

@@ -8,6 +8,7 @@ import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.MessageCodec;
+import io.interlock.protocol.http.ReplicaProfile.SpanKind;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
@@ -177,6 +178,7 @@ public final class Replica implements LogListener {
     @Override
     public void onLeaderChange(long term, @Nullable String leaderId) {
         endLeadership();
+        context.getTracer().recordSpan(SpanKind.LEADER_CHANGE, 0);
         if (leaderId != null) {
             context.metrics().leaderChanges().increment();
         }
@@ -347,6 +349,11 @@ public final class Replica implements LogListener {
             case PeerMessage.ClockRequest request -> clockSynchronizer.handleRequest(senderId, request);
             case PeerMessage.BoundRequest request -> clockSynchronizer.handleBoundRequest(senderId, request);
             case PeerMessage.ClockResponse response -> {
+                context.getTracer()
+                        .recordSpan(
+                                SpanKind.PEER_ROUND_TRIP,
+                                context.getLoop().getMonotonicTimeNs()
+                                        - response.request().sentNs());
                 clockSynchronizer.handleResponse(response);
                 handleNewBound();
             }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.commit.StateSummary;
@@ -119,6 +120,9 @@ final class AppendPipeline {
         context.metrics()
                 .commitDuration()
                 .record(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - batch.appendedNs));
+        context.getTracer()
+                .markCommit(
+                        batch.encodedEntries.stream().map(EncodedEntry::entry).toList());
         uncommittedEntryCount -= batch.entries.size();
         uncommittedBytes.addAndGet(-payload.length);
         context.committed().addOwnEntries(batch.encodedEntries, payload.length, requireNonNull(batch.summary));
@@ -133,11 +137,13 @@ final class AppendPipeline {
         try {
             List<LogEntry> entries = new ArrayList<>(batch.entries);
             batch.replacementByIndex.forEach((index, replacement) -> entries.set(index, replacement.join()));
+            context.getTracer().enterPhase(entries, RequestPhase.ENCODING);
             batch.encodedEntries =
                     entries.stream().map(EncodedEntry::encodeEntry).toList();
             byte[] payload = EncodedEntry.encodeBatch(batch.encodedEntries);
             batch.payload = payload;
             uncommittedBytes.addAndGet(payload.length);
+            context.getTracer().enterPhase(entries, RequestPhase.REPLICATING);
             context.environment().log().append(term, payload);
         } catch (RuntimeException e) {
             // Later payloads may still commit, but their entries lack a predecessor, so no replica applies them.

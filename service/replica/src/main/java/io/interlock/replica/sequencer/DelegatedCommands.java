@@ -7,6 +7,7 @@ import io.interlock.core.decider.RefusalDecider;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
@@ -111,6 +112,7 @@ final class DelegatedCommands {
         }
         speculative.advanceTime().decideReport(new EntryContent.Tick());
         CompletableFuture<LogEntry> result = worker.assignToLastEntry(request.submission());
+        context.getTracer().enterPhase(request.submission(), RequestPhase.SEARCHING);
         delegations.add(new Delegation(request, result));
         pipeline.replaceLastEntry(result);
         repetitionsByKey.put(key, new ArrayList<>());

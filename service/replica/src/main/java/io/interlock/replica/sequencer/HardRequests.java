@@ -8,6 +8,7 @@ import io.interlock.core.decider.StateQueries;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.commit.ReplicaContext;
@@ -128,6 +129,7 @@ final class HardRequests {
     /** Starts the search for {@code request}, which has left the queue at {@code logTimeMs}. */
     void addRequest(QueuedRequest request, long logTimeMs) {
         Search search = new Search(request);
+        context.getTracer().enterPhase(request.submission(), RequestPhase.WORKER_QUEUED);
         searchBySubmission.put(request.submission(), search);
         long remainingMs =
                 Math.max(MIN_SEARCH_TIME_MS, computeAdmissionTimeMs(request) + MAX_SEARCH_TIME_MS - logTimeMs);
@@ -198,6 +200,8 @@ final class HardRequests {
         if (search != null) {
             workers.submitTask(state -> runSearch(search, state), () -> {
                 search.hasEnded = true;
+                context.getTracer()
+                        .changePhase(search.request.submission(), RequestPhase.SEARCHING, RequestPhase.QUEUED);
                 queue.removeRunningSearch(search);
                 endedSearches.add(search);
                 context.getLoop().execute(passScheduler);
@@ -208,6 +212,8 @@ final class HardRequests {
 
     private void runSearch(Search search, InterlockState state) {
         search.hasStarted = true;
+        context.getTracer()
+                .changePhase(search.request.submission(), RequestPhase.WORKER_QUEUED, RequestPhase.SEARCHING);
         try {
             StateQueries.searchHints(
                     state, search.request.submission(), context.committed().getRecords(), search.hints);
@@ -235,6 +241,8 @@ final class HardRequests {
             endSearch(search);
             searchBySubmission.remove(search.request.submission());
             search.repetitions.forEach(repetitionHandler);
+        } else {
+            context.getTracer().enterPhase(search.request.submission(), RequestPhase.WORKER_QUEUED);
         }
         return isAnswered;
     }

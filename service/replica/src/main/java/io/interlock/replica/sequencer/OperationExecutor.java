@@ -49,14 +49,16 @@ public final class OperationExecutor {
             return;
         }
         switch (request.operation()) {
-            case LeaderOperation.Decide(Submission submission) ->
+            case LeaderOperation.Decide(Submission submission) -> {
+                Consumer<OperationResult> traced = context.getTracer().traceAtLeader(submission, callback);
                 prepareSubmission(sequencer.getSpeculativeState(), submission, rejection -> {
                     if (rejection == null) {
-                        sequencer.submitRequest(submission, request.tokenHash(), request.deadlineLogTimeMs(), callback);
+                        sequencer.submitRequest(submission, request.tokenHash(), request.deadlineLogTimeMs(), traced);
                     } else {
-                        callback.accept(new OperationResult.Rejected(rejection));
+                        traced.accept(new OperationResult.Rejected(rejection));
                     }
                 });
+            }
             case LeaderOperation.AddMember add ->
                 changeMembership(sequencer, add.user(), add.replicaId(), add.address(), callback);
             case LeaderOperation.RemoveMember remove ->

@@ -20,6 +20,7 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
 import io.interlock.replica.admission.QueueDelayLimit;
@@ -369,12 +370,14 @@ public final class Sequencer {
     /** Returns false if {@code request} has no answer, because it needs more work than {@code attempt} allows. */
     private boolean decideRequest(QueuedRequest request, SearchAttempt attempt) {
         long startNs = context.getLoop().getMonotonicTimeNs();
+        context.getTracer().enterPhase(request.submission(), RequestPhase.DECIDING);
         Decider decider = speculative.advanceTime();
         try {
             Receipt receipt = decider.tryRequest(request.submission(), attempt);
             if (receipt == null) {
                 return false;
             }
+            context.getTracer().enterPhase(request.submission(), RequestPhase.BATCHING);
             replyAfterCommit(request, receipt.reply());
         } catch (RejectedException e) {
             if (e.getRejection().kind() == Rejection.Kind.CONFLICT && ReceiptKey.of(request.submission()) != null) {
@@ -396,6 +399,7 @@ public final class Sequencer {
     private void replayReceipt(QueuedRequest request, Receipt original) {
         if (original.submission().equals(request.submission())) {
             context.metrics().replayedRequests().increment();
+            context.getTracer().enterPhase(request.submission(), RequestPhase.REPLICATING);
             switch (original.reply()) {
                 case RejectedRequest rejected -> rejectRequest(request, rejected.rejection());
                 case Decision decision -> replyAfterCommit(request, decision.markReplayed());
@@ -417,6 +421,7 @@ public final class Sequencer {
 
     /** A rejection may have no entry whose commit would prove that this replica still leads, so a read barrier does. */
     private void rejectRequest(QueuedRequest request, Rejection rejection) {
+        context.getTracer().enterPhase(request.submission(), RequestPhase.REPLICATING);
         pipeline.runAfterCommit(() -> context.readBarrier().runAfterBarrier(new CompletableFuture<>(), () -> {
             if (!isClosed) {
                 request.callback().accept(new OperationResult.Rejected(rejection));

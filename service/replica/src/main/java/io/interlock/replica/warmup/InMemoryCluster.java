@@ -17,6 +17,7 @@ import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.replica.node.Replica;
+import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
@@ -28,6 +29,7 @@ import io.interlock.transport.Framing;
 import io.interlock.transport.Identity;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.Network;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -80,6 +82,7 @@ public final class InMemoryCluster implements AutoCloseable {
         Identity identity = new Identity(Identity.Role.REPLICA, id);
         Network network = new InMemoryNetwork(identity, listeners);
         ReplicaSettings settings = ReplicaSettings.of(id, id + ":2");
+        MeterRegistry registry = new SimpleMeterRegistry();
         Replica replica = Replica.start(
                 settings,
                 new ReplicaEnvironment(
@@ -98,7 +101,8 @@ public final class InMemoryCluster implements AutoCloseable {
                         new ModelCache(ModelCodec::decodeModel),
                         InstantSource.system(),
                         new SplittableRandom(1),
-                        new SimpleMeterRegistry(),
+                        registry,
+                        new RequestTracer(registry, loop::getMonotonicTimeNs),
                         (message, cause) -> {
                             throw new IllegalStateException(message, cause);
                         }));

@@ -10,6 +10,7 @@ import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.node.Replica;
+import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
@@ -161,6 +162,7 @@ public final class SimulatedReplica {
                 },
                 random,
                 meterRegistry,
+                new RequestTracer(meterRegistry, process::getMonotonicTimeNs),
                 (message, cause) -> world.schedule(0, () -> {
                     throw new AssertionError(id + " stopped: " + message, cause);
                 }));

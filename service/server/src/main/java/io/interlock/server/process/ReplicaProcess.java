@@ -8,6 +8,7 @@ import io.interlock.archive.ReplicaStores;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.state.ModelCache;
 import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.protocol.http.ReplicaProfile.SpanKind;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
@@ -15,6 +16,7 @@ import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
 import io.interlock.replica.monitoring.StoreWatchdog;
 import io.interlock.replica.node.Replica;
+import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.DivergedLogException;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationEnvironment;
@@ -22,6 +24,7 @@ import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.server.http.ApiServer;
+import io.interlock.server.profile.CollectorPauses;
 import io.interlock.server.warmup.ProcessWarmUp;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
@@ -195,12 +198,14 @@ public final class ReplicaProcess implements AutoCloseable {
         EventLoop gatewayLoop = addResource(new NettyEventLoop("gateway-io"));
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
         EventLoop stateLoop = addResource(new NettyEventLoop("state"));
+        RequestTracer tracer = new RequestTracer(registry, System::nanoTime);
+        addResource(CollectorPauses.startRecording(tracer));
         ReplicatedLog log = ReplicatedLogs.create(
                 replicationSettings,
                 new ReplicationEnvironment(
                         consensusLoop,
-                        stateLoop,
-                        logExecutor,
+                        tracer.timeHandOffs(stateLoop),
+                        tracer.timeTasks(SpanKind.LOG_WRITE, logExecutor),
                         snapshotExecutor,
                         network,
                         configuration.createLogStorage(),
@@ -230,6 +235,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 InstantSource.system(),
                 new SecureRandom(),
                 registry,
+                tracer,
                 this::reportFatalError);
     }
 

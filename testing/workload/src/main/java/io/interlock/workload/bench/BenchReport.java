@@ -3,6 +3,7 @@ package io.interlock.workload.bench;
 import io.interlock.client.ClusterFile;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
+import io.interlock.workload.profile.TimeBreakdown;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param gridAfterScenarios null without a scenario of the simulator
  * @param killedLeader null without a leader kill
  * @param outstandingPermitCount as of the end of the run
+ * @param timeBreakdown null if the replicas have no {@code /v1/profile}
  */
 public record BenchReport(
         BenchSettings settings,
@@ -26,7 +28,8 @@ public record BenchReport(
         ReplicaLoad replicaLoad,
         ClusterFile.@Nullable Replica killedLeader,
         Safety safety,
-        List<ProcessUsage> processes) {
+        List<ProcessUsage> processes,
+        @Nullable TimeBreakdown timeBreakdown) {
     /** Times from the scheduled send to the answer. {@code over250MsCount} includes {@code failureCount}. */
     public record Latency(
             long count,

@@ -18,6 +18,8 @@ import io.interlock.workload.bench.BenchReport.Rates;
 import io.interlock.workload.bench.BenchReport.Safety;
 import io.interlock.workload.operator.TimedExchange;
 import io.interlock.workload.operator.Workload;
+import io.interlock.workload.profile.ClusterProfiler;
+import io.interlock.workload.profile.TimeBreakdown;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,6 +70,14 @@ public final class Benchmark {
         if (settings.leaderKillSeconds() != null) {
             LeaderKiller.requireLocalCluster(cluster);
         }
+        try (ClusterProfiler profiler = new ClusterProfiler(cluster)) {
+            return runWorkload(settings, profiler, exchangeListener.andThen(profiler::recordExchange));
+        }
+    }
+
+    private BenchReport runWorkload(
+            BenchSettings settings, ClusterProfiler profiler, Consumer<TimedExchange> exchangeListener)
+            throws InterruptedException {
         ClientWarmUp.exerciseClient();
         long initialAccidentCount = simulator.getAccidents().count();
         GridSummary grid = prepareField(settings);
@@ -86,11 +96,16 @@ public final class Benchmark {
             // pause the measurement.
             collectReplicaStatuses();
             sampler.readMetrics().join();
+            profiler.pollReplicas().join();
             System.gc();
             workload.start();
-            Thread.sleep(Duration.ofSeconds(settings.warmUpSeconds()));
-            measurement = measureInterval(statistics, sampler, settings);
+            for (int second = 0; second < settings.warmUpSeconds(); second++) {
+                Thread.sleep(Duration.ofSeconds(1));
+                profiler.pollReplicas().join();
+            }
+            measurement = measureInterval(statistics, sampler, profiler, settings);
         }
+        TimeBreakdown breakdown = profiler.createBreakdown(session);
         List<ServiceStatus> statuses = collectReplicaStatuses();
         waitForDrives();
         Outcomes outcomes = statistics.summarizeOutcomes();
@@ -109,7 +124,8 @@ public final class Benchmark {
                 measurement.replicaLoad(),
                 measurement.killedLeader(),
                 assessSafety(initialAccidentCount, statuses),
-                measurement.processes());
+                measurement.processes(),
+                breakdown);
     }
 
     private @Nullable GridSummary prepareField(BenchSettings settings) {
@@ -126,24 +142,29 @@ public final class Benchmark {
         return grid;
     }
 
-    private Measurement measureInterval(ExchangeStatistics statistics, ReplicaSampler sampler, BenchSettings settings)
+    private Measurement measureInterval(
+            ExchangeStatistics statistics, ReplicaSampler sampler, ClusterProfiler profiler, BenchSettings settings)
             throws InterruptedException {
         ProcessMonitor monitor = new ProcessMonitor(cluster, processIds);
         Counters initialCounters = simulator.getCounters();
         long startTimeNs = System.nanoTime();
         statistics.startMeasurement(startTimeNs);
+        profiler.startMeasurement(startTimeNs);
         ClusterFile.Replica killedLeader = null;
         CompletableFuture<?> sample = CompletableFuture.allOf();
         for (int second = 0; second < settings.durationSeconds(); second++) {
+            CompletableFuture<?> poll = profiler.pollReplicas();
             if (Objects.equals(settings.leaderKillSeconds(), second)) {
                 sampler.readMetrics().join();
+                poll.join();
                 killedLeader = LeaderKiller.killLeader(cluster, session);
             } else if (second % SAMPLE_PERIOD_SECONDS == 0 && sample.isDone()) {
                 sample = sampler.takeSample();
             }
             TimeUnit.NANOSECONDS.sleep(startTimeNs + TimeUnit.SECONDS.toNanos(second + 1L) - System.nanoTime());
         }
-        sampler.takeSample().join();
+        CompletableFuture.allOf(sampler.takeSample(), profiler.pollReplicas()).join();
+        profiler.endMeasurement();
         List<ProcessUsage> processes = monitor.measureProcesses();
         Counters counters = simulator.getCounters();
         double fieldSeconds = (counters.timeNs() - initialCounters.timeNs()) / 1e9;

@@ -11,6 +11,7 @@ import io.interlock.workload.bench.BenchReport.ProcessUsage;
 import io.interlock.workload.bench.BenchReport.Rates;
 import io.interlock.workload.bench.BenchReport.Safety;
 import io.interlock.workload.operator.RestorationSettings;
+import io.interlock.workload.profile.BreakdownFormatter;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,9 @@ public final class ReportFormatter {
         formatter.appendOpenings(report.emergencyOpenings());
         formatter.appendReplicaLoad(report.replicaLoad());
         formatter.appendProcesses(report.processes());
+        if (report.timeBreakdown() != null) {
+            formatter.output.format("%s", BreakdownFormatter.formatBreakdown(report.timeBreakdown()));
+        }
         formatter.appendSafety(report.safety());
         return formatter.output.toString();
     }

@@ -75,7 +75,7 @@ final class Crews {
                     .sendRequest(
                             Purpose.TAG,
                             OWNER,
-                            new Request.RemoveTag(null, tagId),
+                            new Request.RemoveTag(context.scheduler().createRequestId(), tagId),
                             scheduledTimeNs,
                             exchange -> addTag(target, exchange.answerTimeNs()));
         }

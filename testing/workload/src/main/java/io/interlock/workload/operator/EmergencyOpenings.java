@@ -102,7 +102,8 @@ final class EmergencyOpenings {
     }
 
     private void requestOverride(Opening opening, Decision refusal, long scheduledTimeNs) {
-        Request request = new Request.RequestOverride(null, refusal.decisionId(), "Conductor on the ground");
+        Request request = new Request.RequestOverride(
+                scheduler.createRequestId(), refusal.decisionId(), "Conductor on the ground");
         sendOverrideRequest(opening, opening.operator(), request, scheduledTimeNs);
     }
 
@@ -112,7 +113,11 @@ final class EmergencyOpenings {
             if (!(exchange.reply() instanceof RuleOverride override)) {
                 devicesInProgress.remove(opening.device());
             } else if (override.state() == RuleOverride.State.REQUESTED) {
-                sendOverrideRequest(opening, SUPERVISOR, new Request.ApproveOverride(null, override.id()), timeNs);
+                sendOverrideRequest(
+                        opening,
+                        SUPERVISOR,
+                        new Request.ApproveOverride(scheduler.createRequestId(), override.id()),
+                        timeNs);
             } else {
                 sendOpening(
                         Purpose.REPEATED_OPENING,

@@ -1,5 +1,7 @@
 package io.interlock.workload.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.client.ApiException;
 import io.interlock.client.Session;
 import io.interlock.core.api.Request;
@@ -82,26 +84,43 @@ final class RequestScheduler {
         });
     }
 
+    /** {@code request} must have an idempotency key, by which its trace is found. */
     void sendRequest(
             Purpose purpose, String user, Request request, long scheduledTimeNs, Consumer<TimedExchange> callback) {
         pendingCount++;
+        long sendTimeNs = System.nanoTime();
         boolean usesScada = purpose == Purpose.COMMAND || !(request instanceof Request.Command);
         CompletableFuture<ScadaChannel.Confirmation> confirmation =
                 scada != null && usesScada ? scada.trySendRequest(request) : null;
         if (confirmation == null) {
-            callApi(sessions.apply(user), request).whenComplete((reply, error) -> {
-                long answerTimeNs = System.nanoTime();
-                executeTask(() -> finishExchange(
-                        new TimedExchange(
-                                purpose, user, request, scheduledTimeNs, answerTimeNs, getHttpStatus(error), reply),
-                        callback));
-            });
+            callApi(sessions.apply(user).withRequestIds(() -> requireNonNull(request.requestId())), request)
+                    .whenComplete((reply, error) -> {
+                        long answerTimeNs = System.nanoTime();
+                        executeTask(() -> finishExchange(
+                                new TimedExchange(
+                                        purpose,
+                                        user,
+                                        request,
+                                        scheduledTimeNs,
+                                        sendTimeNs,
+                                        answerTimeNs,
+                                        getHttpStatus(error),
+                                        reply),
+                                callback));
+                    });
         } else {
             runAfter(confirmation, result -> {
                 int httpStatus = result.reply() == null ? ApiException.UNAVAILABLE : 200;
                 finishExchange(
                         new TimedExchange(
-                                purpose, user, request, scheduledTimeNs, result.timeNs(), httpStatus, result.reply()),
+                                purpose,
+                                user,
+                                request,
+                                scheduledTimeNs,
+                                sendTimeNs,
+                                result.timeNs(),
+                                httpStatus,
+                                result.reply()),
                         callback);
             });
         }
@@ -118,7 +137,7 @@ final class RequestScheduler {
         sendRequest(
                 Purpose.CANCELLATION,
                 user,
-                new Request.CancelPermit(null, permitId),
+                new Request.CancelPermit(createRequestId(), permitId),
                 scheduledTimeNs,
                 unused -> callback.run());
     }

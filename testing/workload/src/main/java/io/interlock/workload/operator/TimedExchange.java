@@ -17,6 +17,7 @@ public record TimedExchange(
         String user,
         Request request,
         long scheduledTimeNs,
+        long sendTimeNs,
         long answerTimeNs,
         int httpStatus,
         @Nullable Resource reply) {
@@ -32,7 +33,10 @@ public record TimedExchange(
         /** The same opening again, with an override or after it was blocked. */
         REPEATED_OPENING,
         OVERRIDE,
-        TAG
+        TAG,
+        /** A command of the account that sends bursts. */
+        BURST,
+        BURST_CANCELLATION
     }
 
     /** A request that the state of its resource forbids, such as a tag on a moving device. */

@@ -112,7 +112,7 @@ public final class Workload implements AutoCloseable {
                 .sendRequest(
                         Purpose.EMPTY_ENTRY,
                         context.drawOperator(),
-                        new Request.NoOperation(null),
+                        new Request.NoOperation(context.scheduler().createRequestId()),
                         scheduledTimeNs,
                         unused -> {});
     }

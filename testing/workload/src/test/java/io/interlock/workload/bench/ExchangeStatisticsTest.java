@@ -80,6 +80,7 @@ class ExchangeStatisticsTest {
                 "u",
                 COMMAND,
                 TimeUnit.MILLISECONDS.toNanos(scheduledTimeMs),
+                TimeUnit.MILLISECONDS.toNanos(scheduledTimeMs),
                 TimeUnit.MILLISECONDS.toNanos(answerTimeMs),
                 status,
                 reply));

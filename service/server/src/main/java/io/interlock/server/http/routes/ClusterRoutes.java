@@ -4,19 +4,23 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.http.MemberAddress;
+import io.interlock.protocol.http.ReplicaProfile;
 import io.interlock.replica.Backup;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaStatus;
+import io.interlock.replication.ReplicationStatus;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
+import io.interlock.server.profile.ProcessProfiler;
 import io.interlock.transport.Addresses;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.buffer.Buffer;
@@ -31,10 +35,12 @@ final class ClusterRoutes {
 
     private final RouteContext context;
     private final ReplicaService service;
+    private final ProcessProfiler profiler;
 
     ClusterRoutes(RouteContext context) {
         this.context = context;
         this.service = context.service();
+        profiler = new ProcessProfiler(service.getTracer());
     }
 
     List<Route> createMonitoringRoutes(PrometheusMeterRegistry registry, List<String> peerUrls) {
@@ -49,6 +55,13 @@ final class ClusterRoutes {
                 Route.define(GET, "/health/ready", "Succeed while this replica votes, has caught up and has a quorum")
                         .setAccess(Access.PUBLIC)
                         .replyWithMedia(List.of(PLAIN_TEXT), exchange -> checkReadiness()),
+                Route.define(
+                                GET,
+                                "/v1/profile",
+                                "Get the phases of recent requests, and the use of this replica's threads")
+                        .setAccess(Access.ADMINISTRATOR)
+                        .addQueryParameter("after", "The cursor of the previous reply. Default: all retained records.")
+                        .replyWith(ReplicaProfile.class, this::createProfile),
                 Route.define(GET, "/metrics", "Get the Prometheus metrics")
                         .setAccess(Access.PUBLIC)
                         .replyWithMedia(List.of(PLAIN_TEXT), exchange -> scrapeMetrics(registry)));
@@ -81,6 +94,12 @@ final class ClusterRoutes {
 
     private CompletableFuture<?> downloadBackup(Exchange exchange) {
         return context.downloads().streamResponse(exchange, GZIP, service::createBackup, Backup::writeTo);
+    }
+
+    private CompletableFuture<Content> createProfile(Exchange exchange) {
+        long cursor = requireNonNullElse(exchange.parseParameter("after", "a cursor", Long::parseLong), 0L);
+        boolean isLeader = service.getStatus().role() == ReplicationStatus.Role.LEADER;
+        return supplyAsync(() -> Content.encodeJson(profiler.createProfile(cursor, isLeader)), context.workers());
     }
 
     private CompletableFuture<Content> checkReadiness() {

@@ -10,6 +10,7 @@ import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.ExchangeTimer;
 import io.interlock.server.http.routing.Route;
 import java.util.Map;
 import java.util.Optional;
@@ -43,8 +44,10 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
     }
 
     CompletableFuture<Resource> submitRequest(Exchange exchange, Request request) {
-        return bindService(exchange)
-                .submitRequest(new Submission(exchange.getUser().name(), request));
+        Submission submission = new Submission(exchange.getUser().name(), request);
+        ExchangeTimer timer = exchange.timer();
+        timer.setEndListener(service.getTracer().startTrace(submission, timer.getElapsedNs()));
+        return bindService(exchange).submitRequest(submission);
     }
 
     /** Returns the service for a write of {@code exchange}, whose credential the leader then checks. */

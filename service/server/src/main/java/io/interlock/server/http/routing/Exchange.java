@@ -33,7 +33,8 @@ public record Exchange(
         Map<String, String> parameters,
         @Nullable Authentication authentication,
         Supplier<CompletableFuture<?>> authorizer,
-        Buffer body) {
+        Buffer body,
+        ExchangeTimer timer) {
     public User getUser() {
         return requireNonNull(authentication).user();
     }

@@ -118,7 +118,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage sends every failure as a problem document.
     private void executeRoute(
             HttpServerRequest request, Route route, Map<String, String> parameters, Reservation reservation) {
-        long startNs = System.nanoTime();
+        ExchangeTimer timer = new ExchangeTimer();
         Executor eventLoop = createEventLoopExecutor();
         String header = request.getHeader(HttpHeaders.AUTHORIZATION);
         CompletableFuture<Optional<Authentication>> authorized = authorizeRequest(header, route);
@@ -145,7 +145,8 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                                                                         parameters,
                                                                         user.orElse(null),
                                                                         authorizer,
-                                                                        body),
+                                                                        body,
+                                                                        timer),
                                                                 eventLoop),
                                                         eventLoop)),
                         eventLoop)
@@ -160,7 +161,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                             } else {
                                 sendReply(identifyClient(request, authorized.join()), request, reservation, reply);
                             }
-                            metrics.recordResponse(route, response.getStatusCode(), System.nanoTime() - startNs, reply);
+                            metrics.recordResponse(route, response.getStatusCode(), timer.stopTimer(), reply);
                         },
                         eventLoop);
     }
