@@ -1,6 +1,5 @@
 package io.interlock.workload.bench;
 
-import io.interlock.client.ClusterFile;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
 import io.interlock.workload.profile.TimeBreakdown;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The result of one run, and the output of {@code bench --json}.
  *
  * @param gridAfterScenarios null without a scenario of the simulator
- * @param killedLeader null without a leader kill
+ * @param consoles null without that traffic
  * @param outstandingPermitCount as of the end of the run
  * @param timeBreakdown null if the replicas have no {@code /v1/profile}
  */
@@ -26,11 +25,17 @@ public record BenchReport(
         Openings emergencyOpenings,
         int outstandingPermitCount,
         ReplicaLoad replicaLoad,
-        ClusterFile.@Nullable Replica killedLeader,
+        List<Episode> episodes,
+        @Nullable Consoles consoles,
         Safety safety,
         List<ProcessUsage> processes,
         @Nullable TimeBreakdown timeBreakdown) {
-    /** Times from the scheduled send to the answer. {@code over250MsCount} includes {@code failureCount}. */
+    /**
+     * Times from the scheduled send to the answer.
+     *
+     * @param over250MsCount includes {@code failureCount}
+     * @param missCount the requests that were late, failed or got an undecided refusal
+     */
     public record Latency(
             long count,
             double p50Ms,
@@ -38,12 +43,14 @@ public record BenchReport(
             double p999Ms,
             double maxMs,
             long over250MsCount,
-            long failureCount) {}
+            long failureCount,
+            long undecidedCount,
+            long missCount) {}
 
     /**
      * Latencies by the purpose of the request.
      *
-     * @param all every measured request except empty entries
+     * @param all every measured request except empty entries and those of bursts
      * @param firstCommandMs the latency of the earliest command of the run
      * @param longestGapMs the longest time in which a request was waiting and none was answered
      */
@@ -57,9 +64,41 @@ public record BenchReport(
             Latency emergencyOpening,
             Latency override,
             Latency tag,
+            Latency reclosing,
+            Latency burst,
+            Latency burstCancellation,
             Latency warmUp,
             double firstCommandMs,
             double longestGapMs) {}
+
+    /**
+     * A fault or another event, with the operators' latency during it and the two seconds after it.
+     *
+     * @param replicaId the leader that a fault hit
+     * @param startMs from the start of the measurement
+     * @param error why the event failed, or null
+     */
+    public record Episode(
+            String name,
+            @Nullable String replicaId,
+            long startMs,
+            long durationMs,
+            @Nullable String error,
+            Latency latency) {}
+
+    /**
+     * What the open consoles observed.
+     *
+     * @param streamFailureCount how often an event stream was refused, ended or timed out
+     * @param longestStreamSilenceMs the longest time for which a console received nothing
+     */
+    public record Consoles(
+            int count,
+            Map<String, Latency> reads,
+            Map<String, Long> failuresByStatus,
+            long streamBytes,
+            long streamFailureCount,
+            long longestStreamSilenceMs) {}
 
     /** Achieved rates per second. {@code decisions} counts answered commands and dispatches. */
     public record Rates(double commands, double decisions, double deviceMovements, double updates) {}
@@ -68,7 +107,7 @@ public record BenchReport(
      * The answers to the operators' commands and dispatches. A refusal with several reasons counts under each.
      *
      * @param voidedCount permits that were refused at dispatch
-     * @param decisionCount all decisions, also those on held permits and emergency openings
+     * @param decisionCount all decisions, also those on held permits, emergency openings, reclosings and bursts
      * @param undecidedCount the refusals among {@code decisionCount} whose every reason is a work limit
      */
     public record Outcomes(
@@ -78,6 +117,7 @@ public record BenchReport(
             long voidedCount,
             long decisionCount,
             long undecidedCount,
+            Map<String, Long> burstOutcomes,
             long commandCountOfTenBusiestStations,
             Map<String, Long> refusalsByReason,
             Map<String, Long> voidedPermitsByReason,

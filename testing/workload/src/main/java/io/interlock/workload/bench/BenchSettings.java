@@ -5,6 +5,7 @@ import io.interlock.core.Ranges;
 import io.interlock.protocol.simulator.ControlMessages.Scenario;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.workload.operator.RestorationSettings;
+import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters of one run. {@code field} and {@code scenarios} are applied before the warm-up, and remain applied.
  *
  * @param restoration null for routine switching
- * @param leaderKillSeconds the time from the start of the measurement at which the leader is killed, or null
+ * @param durationSeconds the measurement lasts longer if a fault or a model update has not ended
  * @param usesScadaProxy whether the operators select and execute through the SCADA proxies
  */
 public record BenchSettings(
@@ -21,9 +22,10 @@ public record BenchSettings(
         Settings field,
         List<Scenario> scenarios,
         @Nullable RestorationSettings restoration,
+        TrafficSettings traffic,
         int warmUpSeconds,
         int durationSeconds,
-        @Nullable Integer leaderKillSeconds,
+        List<LeaderFault> leaderFaults,
         boolean usesScadaProxy) {
     public static final int STORM_UPDATE_RATE = 150_000;
 
@@ -33,6 +35,7 @@ public record BenchSettings(
                     "the warm-up (%d s) must not be negative, and the duration (%d s) must be positive"
                             .formatted(warmUpSeconds, durationSeconds));
         }
-        Ranges.checkNumber("the time of the leader kill", leaderKillSeconds, 0, durationSeconds - 1);
+        leaderFaults.forEach(
+                fault -> Ranges.checkRange("the time of a leader fault", fault.second(), 0, durationSeconds - 1));
     }
 }

@@ -16,16 +16,16 @@ import io.interlock.workload.bench.BenchReport.Outcomes;
 import io.interlock.workload.bench.BenchReport.ProcessUsage;
 import io.interlock.workload.bench.BenchReport.Rates;
 import io.interlock.workload.bench.BenchReport.Safety;
+import io.interlock.workload.operator.HardTraffic;
 import io.interlock.workload.operator.TimedExchange;
+import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.Workload;
 import io.interlock.workload.profile.ClusterProfiler;
 import io.interlock.workload.profile.TimeBreakdown;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +52,7 @@ public final class Benchmark {
             double updateRate,
             List<ProcessUsage> processes,
             BenchReport.ReplicaLoad replicaLoad,
-            ClusterFile.@Nullable Replica killedLeader) {}
+            BenchReport.@Nullable Consoles consoles) {}
 
     /** {@code processIds} names processes to measure besides the replicas and gateways of {@code cluster}. */
     public Benchmark(
@@ -67,8 +67,8 @@ public final class Benchmark {
     /** Blocks for the whole run. {@code exchangeListener} sees every exchange, on one thread. */
     public BenchReport runBenchmark(BenchSettings settings, Consumer<TimedExchange> exchangeListener)
             throws InterruptedException {
-        if (settings.leaderKillSeconds() != null) {
-            LeaderKiller.requireLocalCluster(cluster);
+        if (!settings.leaderFaults().isEmpty()) {
+            LeaderFaultInjector.requireLocalCluster(cluster);
         }
         try (ClusterProfiler profiler = new ClusterProfiler(cluster)) {
             return runWorkload(settings, profiler, exchangeListener.andThen(profiler::recordExchange));
@@ -83,27 +83,15 @@ public final class Benchmark {
         GridSummary grid = prepareField(settings);
         ExchangeStatistics statistics = new ExchangeStatistics();
         Measurement measurement;
-        try (ReplicaSampler sampler = new ReplicaSampler(cluster, session);
-                Workload workload = new Workload(
-                        settings.workload(),
-                        settings.restoration(),
-                        settings.usesScadaProxy(),
-                        cluster,
-                        client,
-                        simulator,
-                        exchangeListener.andThen(statistics::recordExchange))) {
-            // The first sample loads classes here and in the replicas, and the set-up leaves garbage. Neither may
-            // pause the measurement.
-            collectReplicaStatuses();
-            sampler.readMetrics().join();
-            profiler.pollReplicas().join();
-            System.gc();
-            workload.start();
-            for (int second = 0; second < settings.warmUpSeconds(); second++) {
-                Thread.sleep(Duration.ofSeconds(1));
-                profiler.pollReplicas().join();
-            }
-            measurement = measureInterval(statistics, sampler, profiler, settings);
+        try (Workload workload = new Workload(
+                settings.workload(),
+                settings.restoration(),
+                settings.usesScadaProxy(),
+                cluster,
+                client,
+                simulator,
+                exchangeListener.andThen(statistics::recordExchange))) {
+            measurement = measureWorkload(workload, settings, statistics, profiler);
         }
         TimeBreakdown breakdown = profiler.createBreakdown(session);
         List<ServiceStatus> statuses = collectReplicaStatuses();
@@ -122,7 +110,8 @@ public final class Benchmark {
                         .max()
                         .orElse(0),
                 measurement.replicaLoad(),
-                measurement.killedLeader(),
+                statistics.summarizeEpisodes(),
+                measurement.consoles(),
                 assessSafety(initialAccidentCount, statuses),
                 measurement.processes(),
                 breakdown);
@@ -142,25 +131,60 @@ public final class Benchmark {
         return grid;
     }
 
+    private Measurement measureWorkload(
+            Workload workload, BenchSettings settings, ExchangeStatistics statistics, ClusterProfiler profiler)
+            throws InterruptedException {
+        HardTraffic traffic = workload.prepareTraffic(settings.traffic());
+        try (ReplicaSampler sampler = new ReplicaSampler(cluster, session);
+                TimedEvents events =
+                        new TimedEvents(settings, cluster, traffic, workload.getModel(), statistics.getEpisodes())) {
+            // The first sample loads classes here and in the replicas, and the set-up leaves garbage. Neither may
+            // pause the measurement.
+            collectReplicaStatuses();
+            CompletableFuture.allOf(sampler.readMetrics(), profiler.pollReplicas())
+                    .join();
+            System.gc();
+            workload.start();
+            traffic.start();
+            try (ConsoleTraffic consoles = settings.traffic().hasKind(TrafficSettings.Kind.CONSOLES)
+                    ? new ConsoleTraffic(
+                            cluster, workload.getModel(), settings.traffic().consoleCount(), settings.workload())
+                    : null) {
+                long warmUpEndNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(settings.warmUpSeconds());
+                while (System.nanoTime() - warmUpEndNs < 0) {
+                    TimeUnit.NANOSECONDS.sleep(Math.min(warmUpEndNs - System.nanoTime(), TimeUnit.SECONDS.toNanos(1)));
+                    profiler.pollReplicas().join();
+                }
+                return measureInterval(settings.durationSeconds(), statistics, sampler, profiler, events, consoles);
+            }
+        }
+    }
+
     private Measurement measureInterval(
-            ExchangeStatistics statistics, ReplicaSampler sampler, ClusterProfiler profiler, BenchSettings settings)
+            int durationSeconds,
+            ExchangeStatistics statistics,
+            ReplicaSampler sampler,
+            ClusterProfiler profiler,
+            TimedEvents events,
+            @Nullable ConsoleTraffic consoles)
             throws InterruptedException {
         ProcessMonitor monitor = new ProcessMonitor(cluster, processIds);
         Counters initialCounters = simulator.getCounters();
         long startTimeNs = System.nanoTime();
         statistics.startMeasurement(startTimeNs);
         profiler.startMeasurement(startTimeNs);
-        ClusterFile.Replica killedLeader = null;
+        if (consoles != null) {
+            consoles.startMeasurement(startTimeNs);
+        }
         CompletableFuture<?> sample = CompletableFuture.allOf();
-        for (int second = 0; second < settings.durationSeconds(); second++) {
+        for (int second = 0; second < durationSeconds || events.hasRunningEvent(); second++) {
             CompletableFuture<?> poll = profiler.pollReplicas();
-            if (Objects.equals(settings.leaderKillSeconds(), second)) {
-                sampler.readMetrics().join();
-                poll.join();
-                killedLeader = LeaderKiller.killLeader(cluster, session);
+            if (events.hasLeaderKill(second)) {
+                CompletableFuture.allOf(poll, sampler.readMetrics()).join();
             } else if (second % SAMPLE_PERIOD_SECONDS == 0 && sample.isDone()) {
                 sample = sampler.takeSample();
             }
+            events.startEvents(second);
             TimeUnit.NANOSECONDS.sleep(startTimeNs + TimeUnit.SECONDS.toNanos(second + 1L) - System.nanoTime());
         }
         CompletableFuture.allOf(sampler.takeSample(), profiler.pollReplicas()).join();
@@ -168,13 +192,14 @@ public final class Benchmark {
         List<ProcessUsage> processes = monitor.measureProcesses();
         Counters counters = simulator.getCounters();
         double fieldSeconds = (counters.timeNs() - initialCounters.timeNs()) / 1e9;
+        BenchReport.Consoles consoleResults = consoles == null ? null : consoles.endMeasurement();
         return new Measurement(
                 (System.nanoTime() - startTimeNs) / 1e9,
                 (counters.executedCommandCount() - initialCounters.executedCommandCount()) / fieldSeconds,
                 (counters.sentUpdateCount() - initialCounters.sentUpdateCount()) / fieldSeconds,
                 processes,
                 sampler.summarizeSamples(),
-                killedLeader);
+                consoleResults);
     }
 
     /** A device that is still in travel can cause an accident at its end position. */

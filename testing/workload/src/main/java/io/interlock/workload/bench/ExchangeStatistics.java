@@ -12,6 +12,7 @@ import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -20,15 +21,14 @@ import java.util.stream.Stream;
 final class ExchangeStatistics {
     private static final int BUSY_STATION_COUNT = 10;
 
-    /** Version 1.0.0 marks a refusal at a work limit only by this text. */
-    private static final String UNDECIDED_TEXT = "too many positions are uncertain to prove it safe";
-
+    private final Episodes episodes = new Episodes();
     private final OpeningStatistics openings = new OpeningStatistics();
     private final LatencyRecorder overallRecorder = new LatencyRecorder();
     private final LatencyRecorder warmUpRecorder = new LatencyRecorder();
     private final Map<Purpose, LatencyRecorder> recorders = new EnumMap<>(Purpose.class);
     private final Map<String, Long> refusalsByReason = new TreeMap<>();
     private final Map<String, Long> voidedPermitsByReason = new TreeMap<>();
+    private final Map<String, Long> burstOutcomes = new TreeMap<>();
     private final Map<String, Long> failuresByStatus = new TreeMap<>();
     private final Map<String, Long> commandCountsByStation = new HashMap<>();
     private long startTimeNs = Long.MAX_VALUE;
@@ -41,6 +41,10 @@ final class ExchangeStatistics {
     private long voidedCount;
     private long decisionCount;
     private long undecidedCount;
+
+    Episodes getEpisodes() {
+        return episodes;
+    }
 
     synchronized void startMeasurement(long timeNs) {
         startTimeNs = timeNs;
@@ -62,17 +66,20 @@ final class ExchangeStatistics {
             return;
         }
         getRecorder(purpose).recordExchange(exchange);
-        if (purpose != Purpose.EMPTY_ENTRY) {
+        if (purpose.isOperatorRequest()) {
             overallRecorder.recordExchange(exchange);
+            episodes.recordExchange(exchange);
         }
         gapDetector.recordExchange(exchange);
         if (exchange.reply() == null) {
             failuresByStatus.merge(String.valueOf(exchange.httpStatus()), 1L, Long::sum);
         } else if (exchange.reply() instanceof Decision decision) {
             decisionCount++;
-            undecidedCount += isUndecided(decision) ? 1 : 0;
+            undecidedCount += exchange.isUndecided() ? 1 : 0;
             if (purpose == Purpose.COMMAND || purpose == Purpose.DISPATCH) {
                 countDecision(decision, purpose == Purpose.DISPATCH);
+            } else if (purpose == Purpose.BURST) {
+                burstOutcomes.merge(decision.outcome().name(), 1L, Long::sum);
             }
         }
     }
@@ -88,6 +95,9 @@ final class ExchangeStatistics {
                 summarizeLatency(Purpose.EMERGENCY_OPENING),
                 summarizeLatency(Purpose.OVERRIDE),
                 summarizeLatency(Purpose.TAG),
+                summarizeLatency(Purpose.RECLOSING),
+                summarizeLatency(Purpose.BURST),
+                summarizeLatency(Purpose.BURST_CANCELLATION),
                 warmUpRecorder.summarizeLatency(),
                 firstCommandMs,
                 gapDetector.getLongestGapMs());
@@ -106,10 +116,15 @@ final class ExchangeStatistics {
                 voidedCount,
                 decisionCount,
                 undecidedCount,
+                burstOutcomes,
                 busyStationCommandCount,
                 refusalsByReason,
                 voidedPermitsByReason,
                 failuresByStatus);
+    }
+
+    synchronized List<BenchReport.Episode> summarizeEpisodes() {
+        return episodes.summarizeEpisodes(startTimeNs);
     }
 
     synchronized BenchReport.Openings summarizeOpenings() {
@@ -118,14 +133,6 @@ final class ExchangeStatistics {
 
     static void countReasons(Stream<Reason> reasons, Map<String, Long> countsByCode) {
         reasons.map(Reason::code).distinct().forEach(code -> countsByCode.merge(code.name(), 1L, Long::sum));
-    }
-
-    private static boolean isUndecided(Decision decision) {
-        return decision.outcome() == Outcome.REFUSED
-                && decision.reasons().stream()
-                        .allMatch(reason -> decision.evaluatorVersion() == null
-                                ? reason.message().contains(UNDECIDED_TEXT)
-                                : reason.undecided());
     }
 
     private void countDecision(Decision decision, boolean isDispatch) {

@@ -14,20 +14,25 @@ final class LatencyRecorder {
     private final Histogram latenciesUs = new Histogram(3);
     private long lateCount;
     private long failureCount;
+    private long undecidedCount;
+    private long missCount;
 
     static long computeLatencyUs(TimedExchange exchange) {
-        long latencyUs = TimeUnit.NANOSECONDS.toMicros(exchange.answerTimeNs() - exchange.scheduledTimeNs());
-        return exchange.isAnswered() ? latencyUs : Math.max(latencyUs, FAILURE_LATENCY_US);
+        return computeLatencyUs(exchange.answerTimeNs() - exchange.scheduledTimeNs(), exchange.isAnswered());
     }
 
     void recordExchange(TimedExchange exchange) {
-        long latencyUs = computeLatencyUs(exchange);
-        if (!exchange.isAnswered()) {
-            failureCount++;
-        }
-        if (latencyUs > DEADLINE_US) {
-            lateCount++;
-        }
+        recordLatency(
+                exchange.answerTimeNs() - exchange.scheduledTimeNs(), exchange.isAnswered(), exchange.isUndecided());
+    }
+
+    void recordLatency(long elapsedNs, boolean isAnswered, boolean isUndecided) {
+        long latencyUs = computeLatencyUs(elapsedNs, isAnswered);
+        boolean isLate = latencyUs > DEADLINE_US;
+        failureCount += isAnswered ? 0 : 1;
+        lateCount += isLate ? 1 : 0;
+        undecidedCount += isUndecided ? 1 : 0;
+        missCount += isLate || isUndecided ? 1 : 0;
         latenciesUs.recordValue(latencyUs);
     }
 
@@ -39,7 +44,13 @@ final class LatencyRecorder {
                 getPercentileMs(99.9),
                 getPercentileMs(100),
                 lateCount,
-                failureCount);
+                failureCount,
+                undecidedCount,
+                missCount);
+    }
+
+    private static long computeLatencyUs(long elapsedNs, boolean isAnswered) {
+        return Math.max(TimeUnit.NANOSECONDS.toMicros(elapsedNs), isAnswered ? 0 : FAILURE_LATENCY_US);
     }
 
     private double getPercentileMs(double percentile) {

@@ -1,9 +1,10 @@
 package io.interlock.workload.bench;
 
-import io.interlock.client.ClusterFile;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
 import io.interlock.protocol.simulator.ControlMessages.Trip;
+import io.interlock.workload.bench.BenchReport.Consoles;
+import io.interlock.workload.bench.BenchReport.Episode;
 import io.interlock.workload.bench.BenchReport.Latencies;
 import io.interlock.workload.bench.BenchReport.Latency;
 import io.interlock.workload.bench.BenchReport.Outcomes;
@@ -27,6 +28,10 @@ public final class ReportFormatter {
         ReportFormatter formatter = new ReportFormatter();
         formatter.appendLoad(report);
         formatter.appendLatencies(report.latency());
+        formatter.appendEpisodes(report.episodes());
+        if (report.consoles() != null) {
+            formatter.appendConsoles(report.consoles());
+        }
         formatter.appendOutcomes(report.outcomes(), report.outstandingPermitCount());
         formatter.appendOpenings(report.emergencyOpenings());
         formatter.appendReplicaLoad(report.replicaLoad());
@@ -55,11 +60,6 @@ public final class ReportFormatter {
                     "Restoration: %d%% of the stations silent, %,d holds, %,d tags%n",
                     restoration.silentPercent(), restoration.holdCount(), restoration.tagCount());
         }
-        ClusterFile.Replica leader = report.killedLeader();
-        if (leader != null) {
-            output.format(
-                    "After %d s: kill -9 %d, the leader %s%n", settings.leaderKillSeconds(), leader.pid(), leader.id());
-        }
         Rates rates = report.rates();
         output.format(
                 "Each second: %,.1f commands, %,.1f decisions, %,.1f device movements, %,.0f updates%n",
@@ -67,9 +67,7 @@ public final class ReportFormatter {
     }
 
     private void appendLatencies(Latencies latencies) {
-        output.format(
-                "%n%-14s %9s %9s %9s %9s %9s %8s %7s%n",
-                "Latency (ms)", "count", "p50", "p99", "p99.9", "max", "> 250", "failed");
+        appendLatencyHeader("Latency (ms)");
         appendLatency("request", latencies.request());
         appendLatency("dispatch", latencies.dispatch());
         appendLatency("empty entry", latencies.emptyEntry());
@@ -78,7 +76,10 @@ public final class ReportFormatter {
         appendLatency("emergency", latencies.emergencyOpening());
         appendLatency("override", latencies.override());
         appendLatency("tag", latencies.tag());
+        appendLatency("reclosing", latencies.reclosing());
         appendLatency("all", latencies.all());
+        appendLatency("burst", latencies.burst());
+        appendLatency("burst cancellation", latencies.burstCancellation());
         appendLatency("warm-up", latencies.warmUp());
         if (latencies.emptyEntry().count() > 0) {
             output.format(
@@ -89,10 +90,44 @@ public final class ReportFormatter {
         output.format("Longest gap without an answer: %.1f ms%n", latencies.longestGapMs());
     }
 
+    private void appendEpisodes(List<Episode> episodes) {
+        if (!episodes.isEmpty()) {
+            appendLatencyHeader("Operators during");
+        }
+        for (Episode episode : episodes) {
+            String name = episode.name() + (episode.replicaId() == null ? "" : " " + episode.replicaId());
+            appendLatency(name + " at " + episode.startMs() / 1000 + " s", episode.latency());
+        }
+        for (Episode episode : episodes) {
+            if (episode.name().startsWith("model")) {
+                output.format(
+                        "The %s took %,d ms%s%n",
+                        episode.name(),
+                        episode.durationMs(),
+                        episode.error() == null ? "" : ", and failed: " + episode.error());
+            }
+        }
+    }
+
+    private void appendConsoles(Consoles consoles) {
+        appendLatencyHeader(consoles.count() + " consoles");
+        consoles.reads().forEach(this::appendLatency);
+        appendCounts(consoles.failuresByStatus());
+        output.format(
+                "Event streams: %.1f MB, %,d refused or interrupted, silent for up to %,d ms%n",
+                consoles.streamBytes() / 1e6, consoles.streamFailureCount(), consoles.longestStreamSilenceMs());
+    }
+
+    private void appendLatencyHeader(String title) {
+        output.format(
+                "%n%-26s %9s %9s %9s %9s %9s %8s %7s %9s %7s%n",
+                title, "count", "p50", "p99", "p99.9", "max", "> 250", "failed", "undecided", "missed");
+    }
+
     private void appendLatency(String label, Latency latency) {
         if (latency.count() > 0) {
             output.format(
-                    "  %-12s %,9d %9.2f %9.2f %9.2f %9.2f %,8d %,7d%n",
+                    "  %-24s %,9d %9.2f %9.2f %9.2f %9.2f %,8d %,7d %,9d %,7d%n",
                     label,
                     latency.count(),
                     latency.p50Ms(),
@@ -100,7 +135,9 @@ public final class ReportFormatter {
                     latency.p999Ms(),
                     latency.maxMs(),
                     latency.over250MsCount(),
-                    latency.failureCount());
+                    latency.failureCount(),
+                    latency.undecidedCount(),
+                    latency.missCount());
         }
     }
 
@@ -118,6 +155,10 @@ public final class ReportFormatter {
         appendShare("Dispatches of preempted permits", voided.getOrDefault("PERMIT_PREEMPTED", 0L), dispatchCount);
         appendShare("Dispatches after a section changed", voided.getOrDefault("SECTION_CHANGED", 0L), dispatchCount);
         appendShare("Undecided refusals", outcomes.undecidedCount(), outcomes.decisionCount());
+        if (!outcomes.burstOutcomes().isEmpty()) {
+            output.format("Commands of bursts%n");
+            appendCounts(outcomes.burstOutcomes());
+        }
         if (!outcomes.failuresByStatus().isEmpty()) {
             output.format("Failed or rejected requests by HTTP status%n");
             appendCounts(outcomes.failuresByStatus());

@@ -13,8 +13,10 @@ import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchReport;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.Benchmark;
+import io.interlock.workload.bench.LeaderFault;
 import io.interlock.workload.bench.ReportFormatter;
 import io.interlock.workload.operator.TimedExchange;
+import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +34,10 @@ final class StormScene {
             new Settings(BenchSettings.STORM_UPDATE_RATE, 100),
             List.of(),
             null,
+            TrafficSettings.NONE,
             8,
             15,
-            LEADER_KILL_SECONDS,
+            List.of(new LeaderFault(LeaderFault.Kind.KILL, LEADER_KILL_SECONDS)),
             false);
 
     private final Session session;
@@ -61,7 +64,7 @@ final class StormScene {
                 STORM.workload().commandRate()));
         BenchReport report = benchmark.runBenchmark(STORM, this::recordExchange);
         narrator.printPreformatted("\n" + ReportFormatter.formatReport(report) + "\n");
-        String oldLeaderId = Objects.requireNonNull(report.killedLeader()).id();
+        String oldLeaderId = Objects.requireNonNull(report.episodes().getFirst().replicaId());
         long secondsWithoutDispatch = TimeUnit.NANOSECONDS.toSeconds(lastAnswerTimeNs - lastDispatchTimeNs);
         requireOutcome(
                 secondsWithoutDispatch < (STORM.durationSeconds() - LEADER_KILL_SECONDS) / 2,

@@ -60,12 +60,12 @@ final class Operators {
     private void requestAndCancelPermit(long scheduledTimeNs) {
         String operator = context.drawOperator();
         Request command = scheduler.createCommand(context.planner().drawStep(), false);
-        scheduler.sendRequest(Purpose.COMMAND, operator, command, scheduledTimeNs, exchange -> {
-            String permitId = exchange.findIssuedPermitId();
-            if (permitId != null) {
-                scheduler.cancelPermit(operator, permitId, exchange.answerTimeNs(), () -> {});
-            }
-        });
+        scheduler.sendRequest(
+                Purpose.COMMAND,
+                operator,
+                command,
+                scheduledTimeNs,
+                exchange -> scheduler.cancelIssuedPermit(Purpose.CANCELLATION, exchange, 0, () -> {}));
     }
 
     private void requestStep(Job job, Step step, long scheduledTimeNs) {

@@ -142,6 +142,19 @@ final class RequestScheduler {
                 unused -> callback.run());
     }
 
+    /** Cancels the permit that {@code exchange} issued, {@code delayMs} after its answer. Returns false if it issued none. */
+    boolean cancelIssuedPermit(Purpose purpose, TimedExchange exchange, long delayMs, Runnable callback) {
+        String permitId = exchange.findIssuedPermitId();
+        if (permitId != null) {
+            long timeNs = exchange.answerTimeNs() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+            Request cancellation = new Request.CancelPermit(createRequestId(), permitId);
+            scheduleAt(
+                    timeNs,
+                    () -> sendRequest(purpose, exchange.user(), cancellation, timeNs, unused -> callback.run()));
+        }
+        return permitId != null;
+    }
+
     /** Passes the result of {@code call} to {@code callback} on this thread. If it fails, so does the workload. */
     <T> void runAfter(CompletableFuture<T> call, Consumer<T> callback) {
         call.whenComplete((result, error) -> executeTask(() -> callback.accept(call.join())));

@@ -26,10 +26,12 @@ final class Restoration {
     private final SilentStations silentStations;
     private final EmergencyOpenings emergencyOpenings;
     private final Crews crews;
+    private final FieldView view;
 
     /** Applies the storm's damage and tags, and blocks until that is done. {@code view} is the state before it. */
     Restoration(OperatorContext context, RestorationSettings settings, SimulatorClient simulator, FieldView view) {
         this.context = context;
+        this.view = view;
         Storm storm = Storm.generate(
                 view.getModel(), settings.silentPercent(), context.settings().seed());
         behavior = new RestorationBehavior(context, settings.permitCount(), view);
@@ -52,6 +54,10 @@ final class Restoration {
         trips.scheduleTrips();
         crews.scheduleRenewals();
         silentStations.scheduleOutages();
+    }
+
+    boolean isSilent(String station) {
+        return view.isSilent(station);
     }
 
     void recordExchange(TimedExchange exchange) {

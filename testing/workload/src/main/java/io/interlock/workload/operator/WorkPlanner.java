@@ -5,6 +5,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.workload.operator.Procedure.Step;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Draws procedures from stations with Zipf-like frequencies, and never assigns one bay to two operators. */
 final class WorkPlanner {
     private static final int MAX_DRAW_COUNT = 20;
+    private static final int HOT_STATION_COUNT = 5;
+    private static final double HOT_STATION_FRACTION = 0.9;
 
     private final RandomGenerator random;
     private final Map<String, List<Procedure>> sequencesByStation;
@@ -26,6 +29,7 @@ final class WorkPlanner {
     private final List<String> stations;
 
     private final Set<String> reservedNodes = new HashSet<>();
+    private List<String> hotStations = List.of();
 
     WorkPlanner(ModelDefinition model, Set<String> closedDevices, RandomGenerator random) {
         if (model.switches().isEmpty()) {
@@ -39,6 +43,15 @@ final class WorkPlanner {
         stations = new ArrayList<>(singleOperationsByStation.keySet());
         Collections.sort(stations);
         Collections.shuffle(stations, random);
+    }
+
+    /** From now on, the stations with the most switches get most of the work. */
+    void selectHotStations() {
+        hotStations = stations.stream()
+                .sorted(Comparator.comparingInt(
+                        station -> -getSingleOperations(station).size()))
+                .limit(HOT_STATION_COUNT)
+                .toList();
     }
 
     int getStationCount() {
@@ -69,6 +82,10 @@ final class WorkPlanner {
         return drawElement(drawSequence(drawBusyStation()).steps());
     }
 
+    Step drawStepAtAnyStation() {
+        return drawElement(drawSequence(drawElement(stations)).steps());
+    }
+
     private @Nullable Procedure reserveProcedure(Supplier<Procedure> candidates) {
         for (int draw = 0; draw < MAX_DRAW_COUNT; draw++) {
             Procedure procedure = candidates.get();
@@ -86,7 +103,9 @@ final class WorkPlanner {
     }
 
     private String drawBusyStation() {
-        return drawByRank(stations, random);
+        return !hotStations.isEmpty() && random.nextDouble() < HOT_STATION_FRACTION
+                ? drawElement(hotStations)
+                : drawByRank(stations, random);
     }
 
     private Procedure drawSequence(String station) {

@@ -25,9 +25,15 @@ public final class Workload implements AutoCloseable {
 
     private final List<InterlockClient> clients = new ArrayList<>();
     private final OperatorContext context;
+    private final ClusterFile cluster;
+    private final SimulatorClient simulator;
+    private final ModelDefinition model;
     private final Consumer<TimedExchange> exchangeListener;
     private final @Nullable Restoration restoration;
     private final @Nullable ScadaChannel scada;
+
+    /** An automaton has its own connections. */
+    private @Nullable InterlockClient burstClient;
 
     /** Creates the workload of routine switching. */
     public Workload(
@@ -52,12 +58,14 @@ public final class Workload implements AutoCloseable {
             SimulatorClient simulator,
             Consumer<TimedExchange> exchangeListener) {
         this.exchangeListener = exchangeListener;
+        this.cluster = cluster;
+        this.simulator = simulator;
         // Fails now if the cluster lacks one of the users.
         IntStream.range(0, settings.operatorCount())
                 .mapToObj(OperatorContext::getOperatorName)
                 .forEach(cluster::getToken);
         SplittableRandom random = new SplittableRandom(settings.seed());
-        ModelDefinition model = simulator.getModel();
+        model = simulator.getModel();
         Set<String> closedDevices = new HashSet<>(simulator.getTrueState().closedDevices());
         WorkPlanner planner = new WorkPlanner(model, closedDevices, random.split());
         clients.add(client);
@@ -66,14 +74,24 @@ public final class Workload implements AutoCloseable {
         }
         scada = usesScadaProxy ? new ScadaChannel(cluster, client, model) : null;
         RequestScheduler scheduler = new RequestScheduler(
-                user -> clients.get(Math.floorMod(user.hashCode(), clients.size()))
-                        .openSession(cluster.getToken(user)),
-                scada,
-                this::recordExchange);
+                user -> selectClient(user).openSession(cluster.getToken(user)), scada, this::recordExchange);
         context = new OperatorContext(settings, scheduler, planner, random);
         restoration = restorationSettings == null
                 ? null
                 : new Restoration(context, restorationSettings, simulator, new FieldView(model, closedDevices));
+    }
+
+    public ModelDefinition getModel() {
+        return model;
+    }
+
+    /** Call it at most once, before {@link #start}. */
+    public HardTraffic prepareTraffic(TrafficSettings settings) {
+        if (settings.hasBursts()) {
+            burstClient = InterlockClient.connect(cluster);
+        }
+        return new HardTraffic(
+                context, settings, simulator, model, station -> restoration != null && restoration.isSilent(station));
     }
 
     public void start() {
@@ -88,10 +106,19 @@ public final class Workload implements AutoCloseable {
         } finally {
             // The first client belongs to the caller.
             clients.stream().skip(1).forEach(InterlockClient::close);
+            if (burstClient != null) {
+                burstClient.close();
+            }
             if (scada != null) {
                 scada.close();
             }
         }
+    }
+
+    private InterlockClient selectClient(String user) {
+        return burstClient != null && user.equals(Bursts.ACCOUNT)
+                ? burstClient
+                : clients.get(Math.floorMod(user.hashCode(), clients.size()));
     }
 
     private void scheduleWork() {

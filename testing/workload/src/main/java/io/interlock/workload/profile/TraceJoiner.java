@@ -31,9 +31,7 @@ final class TraceJoiner {
     private record Attempts(long arrivalTimeNs, List<LocatedTrace> traces) {}
 
     void addExchange(TimedExchange exchange) {
-        if (exchange.isAnswered()
-                && exchange.purpose() != Purpose.EMPTY_ENTRY
-                && exchange.purpose() != Purpose.BURST_CANCELLATION) {
+        if (exchange.isAnswered() && (exchange.purpose().isOperatorRequest() || exchange.purpose() == Purpose.BURST)) {
             exchanges.add(exchange);
         }
     }

@@ -1,10 +1,13 @@
 package io.interlock.cli.model;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.RadialGridGenerator;
 import io.interlock.protocol.codec.ModelFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,6 +28,13 @@ final class GenerateCommand implements Callable<Integer> {
     private int stationCount;
 
     @Option(
+            names = "--radial",
+            paramLabel = "N",
+            description = "Write radial feeders of N primary stations instead; "
+                    + RadialGridGenerator.LARGE_PRIMARY_COUNT + " give 100,000 switches.")
+    private @Nullable Integer primaryCount;
+
+    @Option(
             names = "--seed",
             paramLabel = "S",
             defaultValue = "1",
@@ -36,14 +46,19 @@ final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ModelDefinition model = GridGenerator.generate(stationCount, seed);
+        if (primaryCount != null && spec.commandLine().getParseResult().hasMatchedOption("--stations")) {
+            throw new InvalidInputException("--radial cannot be combined with --stations");
+        }
+        ModelDefinition model = primaryCount == null
+                ? GridGenerator.generate(stationCount, seed)
+                : RadialGridGenerator.generate(primaryCount, seed);
         ModelFiles.write(outputFile, model);
         spec.commandLine()
                 .getOut()
                 .printf(
                         "Wrote %s: %d stations, %d switches, %d lines%n",
                         outputFile,
-                        stationCount,
+                        model.stations().size(),
                         model.switches().size(),
                         model.lines().size());
         return ExitCode.OK;

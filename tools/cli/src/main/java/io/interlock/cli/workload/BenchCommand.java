@@ -18,6 +18,7 @@ import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.Benchmark;
 import io.interlock.workload.bench.ReportFormatter;
 import io.interlock.workload.operator.RestorationSettings;
+import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,12 +97,17 @@ public final class BenchCommand implements Subcommand {
     @Mixin
     RestorationMixin restoration = new RestorationMixin();
 
-    @Option(
-            names = "--kill-leader-after",
-            paramLabel = "SECONDS",
-            description = "Measured time after which the leader gets SIGKILL. The cluster must run on this host.")
-    @Nullable
-    Integer leaderKillSeconds;
+    @Option(names = "--burst-size", paramLabel = "N", description = "Commands in the one second of a burst." + DEFAULT)
+    int burstSize = TrafficSettings.NONE.burstSize();
+
+    @Option(names = "--burst-interval", paramLabel = "SECONDS", description = "Time between bursts." + DEFAULT)
+    int burstIntervalSeconds = TrafficSettings.NONE.burstIntervalSeconds();
+
+    @Option(names = "--consoles", paramLabel = "N", description = "Open consoles of that scenario." + DEFAULT)
+    int consoleCount = TrafficSettings.NONE.consoleCount();
+
+    @Mixin
+    LeaderFaultMixin leaderFaults = new LeaderFaultMixin();
 
     @Option(
             names = "--seed",
@@ -137,14 +143,21 @@ public final class BenchCommand implements Subcommand {
     @Spec
     CommandSpec specification;
 
-    /** The scenarios of the simulator, and the restoration, which the workload runs. */
+    /** The scenarios of the simulator, the restoration, and the kinds of {@link TrafficSettings}. */
     enum BenchScenario {
         NORMAL,
         POSITION_CHANGES,
         BLACKOUT,
         ISLANDS,
         DEGRADED,
-        RESTORATION
+        RESTORATION,
+        RECLOSING,
+        MASS_SILENCE,
+        LOAD_SHEDDING,
+        MIXED_BURST,
+        HOT_STATIONS,
+        MODEL_UPDATE,
+        CONSOLES
     }
 
     @Override
@@ -178,10 +191,15 @@ public final class BenchCommand implements Subcommand {
 
     private BenchSettings createSettings() {
         boolean isRestoration = scenarios.contains(BenchScenario.RESTORATION);
-        List<String> restorationOptions = findMatchedOptions(listOptionNames(new RestorationMixin()));
-        if (!isRestoration && !restorationOptions.isEmpty()) {
-            throw new InvalidInputException(
-                    "--scenario restoration is required for " + String.join(", ", restorationOptions));
+        TrafficSettings traffic = new TrafficSettings(
+                selectScenarios(TrafficSettings.Kind.class), burstSize, burstIntervalSeconds, consoleCount);
+        requireScenario(isRestoration, "restoration", listOptionNames(new RestorationMixin()));
+        requireScenario(
+                traffic.hasBursts(), "load_shedding or mixed_burst", Stream.of("--burst-size", "--burst-interval"));
+        requireScenario(traffic.hasKind(TrafficSettings.Kind.CONSOLES), "consoles", Stream.of("--consoles"));
+        List<Scenario> fieldScenarios = selectScenarios(Scenario.class);
+        if (traffic.hasKind(TrafficSettings.Kind.RECLOSING) && !isRestoration && fieldScenarios.isEmpty()) {
+            fieldScenarios = List.of(Scenario.NORMAL, Scenario.BLACKOUT, Scenario.ISLANDS);
         }
         int defaultDelayMs =
                 isRestoration ? RestorationSettings.MEDIAN_DISPATCH_DELAY_MS : WorkloadSettings.STORM.dispatchDelayMs();
@@ -195,15 +213,28 @@ public final class BenchCommand implements Subcommand {
                         rampUpSeconds,
                         seed),
                 new Settings(updateRate, null),
-                scenarios.stream()
-                        .filter(scenario -> scenario != BenchScenario.RESTORATION)
-                        .map(scenario -> Scenario.valueOf(scenario.name()))
-                        .toList(),
+                fieldScenarios,
                 isRestoration ? restoration.createSettings() : null,
+                traffic,
                 warmUpSeconds,
                 durationSeconds,
-                leaderKillSeconds,
+                leaderFaults.createFaults(),
                 usesScadaProxy);
+    }
+
+    /** Returns the constants of {@code type} that {@code --scenario} names, in its order. */
+    private <T extends Enum<T>> List<T> selectScenarios(Class<T> type) {
+        return scenarios.stream()
+                .flatMap(scenario -> Stream.of(type.getEnumConstants())
+                        .filter(constant -> constant.name().equals(scenario.name())))
+                .toList();
+    }
+
+    private void requireScenario(boolean isSelected, String name, Stream<String> dependentOptions) {
+        List<String> options = findMatchedOptions(dependentOptions);
+        if (!isSelected && !options.isEmpty()) {
+            throw new InvalidInputException("--scenario " + name + " is required for " + String.join(", ", options));
+        }
     }
 
     private int measureCluster(ClusterFile cluster, Map<String, Long> processIds, BenchSettings settings)

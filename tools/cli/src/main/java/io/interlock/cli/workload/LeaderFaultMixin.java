@@ -1,0 +1,45 @@
+package io.interlock.cli.workload;
+
+import io.interlock.workload.bench.LeaderFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The faults of {@code bench}. */
+final class LeaderFaultMixin {
+    @Option(
+            names = "--kill-leader-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times at which the leader gets SIGKILL. Faults need a cluster on this host.")
+    List<Integer> killSeconds = new ArrayList<>();
+
+    @Option(
+            names = "--pause-leader-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times at which the leader stops for 3 s.")
+    List<Integer> pauseSeconds = new ArrayList<>();
+
+    @Option(
+            names = "--slow-leader-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times from which the leader runs for only 3 ms in every 30, for 4.5 s.")
+    List<Integer> slowSeconds = new ArrayList<>();
+
+    List<LeaderFault> createFaults() {
+        return Stream.of(LeaderFault.Kind.values())
+                .flatMap(kind -> getSeconds(kind).stream().map(second -> new LeaderFault(kind, second)))
+                .toList();
+    }
+
+    private List<Integer> getSeconds(LeaderFault.Kind kind) {
+        return switch (kind) {
+            case KILL -> killSeconds;
+            case PAUSE -> pauseSeconds;
+            case SLOW -> slowSeconds;
+        };
+    }
+}
