@@ -100,3 +100,21 @@ A first run from 3.0.0 timed out, because the check recognized an upgraded leade
 
 In the last run, all 158 requests that the log lacks fell into terms of 2.0.0. The run before it is different: the log lacks four, all after the whole upgrade, and no answer came for 5.1 s.
 The machine's I/O wait rose from 1 to 9% then, and both gateways' polls timed out. We suspect a stalled disk, but did not confirm it.
+
+## Level 5, and no code for releases before 4.0.0
+
+**Problem.** The leader could decide at any of four levels, so each fix had to preserve four behaviors, and consensus had a second way to ask
+peers about their logs. The redesign of the state would have had to carry all of that.
+
+**Pinning level 4 came first.** The fixtures are what the released binaries derived: 23 logs of clusters that ran the reproductions of bugs, and over 600
+logs of the state machine's own tests, recorded with real model encodings. The tests' logs are dense in the cases that level 4 introduced, and cost 0.7 MB.
+The logs of three planners' tests were left out: 1 MB, mostly models. The archive, history and backup of each release come from `StoredFormatGenerator`
+(for 3.0.0, at 9087580a).
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| A leader finds data below level 4, after a restore or a restart on old data | Keeping the deciders' old branches until every member has stated its level | It logs the upgrade to level 4 directly after `NewTerm`, before a restore. Every peer supports that level. This also fixed operations-150 |
+| A peer before 4.0.0 connects | A new protocol version, which 4.0.0 would reject | Its shorter hello is rejected, with the upgrade step in the error |
+| The upgrade waited up to 2 s for acknowledged breakers | Keeping it | Only levels below 4 needed it, and those now rise only after a stop of all replicas. A breaker that moved meanwhile counts as a trip, which is the safe side |
+
+Applying keeps all its conditions, because `audit verify` applies old entries again. The gateway's and the telemetry's conditions go with the old field path.

@@ -35,7 +35,7 @@ class FormatUpgradeTest {
         world.runFor(SECONDS.toNanos(3));
 
         ReplicaStatus status = group.getLeader().getService().getStatus();
-        assertThat(status.formatLevel()).isEqualTo(FormatLevel.OLDEST);
+        assertThat(status.formatLevel()).isEqualTo(FormatLevel.OLDEST_WRITTEN);
         assertThat(status.upgradeBlockers()).containsExactly(stopped.getId());
 
         stopped.start();

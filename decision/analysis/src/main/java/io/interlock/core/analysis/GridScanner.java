@@ -62,24 +62,21 @@ public final class GridScanner {
                     scan.scanHolds(previous, previousEvidence),
                     scan.scanEarths(previous, previousEvidence),
                     scan.scanSensors(previous),
-                    scan.hasLifeCycle ? linkScan.scanStation(previous) : List.of(),
-                    scan.hasLifeCycle ? linkScan.scanFreshness(previous) : List.of(),
+                    linkScan.scanStation(previous),
+                    linkScan.scanFreshness(previous),
                     evidence.equals(LiveEvidence.NONE) ? null : evidence);
             scan.scanRemovedBreakers(station.id());
             if (!current.equals(previous)) {
                 changed.add(current);
             }
         }
-        List<String> settled = List.of();
-        if (scan.hasLifeCycle) {
-            StationFindings previous = state.getSupervision().getFindings(Alarm.NO_STATION);
-            List<String> gateways = linkScan.scanGateways(previous);
-            if (!gateways.equals(previous.gateways())) {
-                changed.add(StationFindings.ofGateways(Alarm.NO_STATION, gateways));
-            }
-            settled = new SettledSwitches(state.getSupervision(), state.getTables(), state.getLogTimeMs())
-                    .listSettledSwitches();
+        StationFindings previous = state.getSupervision().getFindings(Alarm.NO_STATION);
+        List<String> gateways = linkScan.scanGateways(previous);
+        if (!gateways.equals(previous.gateways())) {
+            changed.add(StationFindings.ofGateways(Alarm.NO_STATION, gateways));
         }
+        List<String> settled = new SettledSwitches(state.getSupervision(), state.getTables(), state.getLogTimeMs())
+                .listSettledSwitches();
         return changed.isEmpty() && scan.alarms.isEmpty() && settled.isEmpty()
                 ? null
                 : new EntryContent.Findings(changed, scan.alarms, settled);
@@ -123,7 +120,6 @@ public final class GridScanner {
 
     private final class Scan {
         final List<AlarmChange> alarms = new ArrayList<>();
-        final boolean hasLifeCycle;
         private final InterlockState state;
         private final GridModel model;
         private final TopologyState topology;
@@ -132,7 +128,6 @@ public final class GridScanner {
 
         Scan(InterlockState state) {
             this.state = state;
-            hasLifeCycle = state.getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL;
             model = state.getModel();
             topology = state.getTopology();
             grid = new Energizations(topology);
@@ -145,10 +140,6 @@ public final class GridScanner {
         }
 
         LiveEvidence scanEvidence(StationFindings station, LiveEvidence previous) {
-            if (state.getFormatLevel() < StationFindings.BASELINE_LEVEL) {
-                return LiveEvidence.NONE;
-            }
-
             List<BackFeed> subjects = new ArrayList<>();
             ObjIntConsumer<String> backFeedCollector = collectBackFeeds(previous.backFedSubjects(), subjects);
             List<String> deadSourceSubjects = new ArrayList<>();
@@ -413,7 +404,7 @@ public final class GridScanner {
 
         /** Returns the subjects of an alarm to normal, except {@code abnormalIds}. */
         private void retainSubjects(AlarmCode code, String station, List<String> abnormalIds) {
-            Alarm alarm = hasLifeCycle ? state.findAlarm(code, station) : null;
+            Alarm alarm = state.findAlarm(code, station);
             if (alarm != null) {
                 List<String> points = subtractIds(alarm.points(), abnormalIds);
                 List<String> elements = subtractIds(alarm.elements(), abnormalIds);

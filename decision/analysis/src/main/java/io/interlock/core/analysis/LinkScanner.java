@@ -115,9 +115,7 @@ final class LinkScanner {
                         cause + ", so all its readings are unknown."));
                 isRaised = true;
             }
-            return isRaised && state.getFormatLevel() >= StationFindings.BASELINE_LEVEL
-                    ? List.of(link.station())
-                    : List.of();
+            return isRaised ? List.of(link.station()) : List.of();
         }
 
         private String getStationName(StationLink link) {

@@ -185,7 +185,7 @@ class AlarmTest {
     }
 
     @Test
-    void keepsTheBehaviorOfFormatLevel2UntilTheUpgrade() {
+    void acknowledgesAnAlarmOfFormatLevel2AfterTheUpgrade() {
         TestInterlock older = new TestInterlock(MODEL, RuleModes.DEFAULTS, 2);
         older.getDecider().decideReport(createRaise(AlarmCode.TRIP, "S1", "p1"));
         long firstTimeMs = older.getNowMs();
@@ -194,9 +194,11 @@ class AlarmTest {
         Alarm alarm = older.getState().findAlarm(AlarmCode.TRIP, "S1");
         assertThat(alarm.raisedAtWallTimeMs()).isEqualTo(firstTimeMs);
 
+        older.startTerm(0);
         older.submitRequest("alice", new Request.AcknowledgeAlarm(null, alarm.id(), null));
 
-        assertThat(older.getState().getListedAlarms()).isEmpty();
+        assertThat(older.getState().findAlarm(AlarmCode.TRIP, "S1").acknowledgedBy())
+                .isEqualTo("alice");
         older.reloadFollower();
     }
 

@@ -1,6 +1,5 @@
 package io.interlock.core.decider;
 
-import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.StationLink;
@@ -13,15 +12,14 @@ import io.interlock.core.decider.request.AccountDecider;
 import io.interlock.core.decider.request.ReleaseDecider;
 import io.interlock.core.decider.request.RequestRouter;
 import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderTable;
-import io.interlock.core.state.table.PermitTable;
 import io.interlock.core.telemetry.StreamMerger;
 import io.interlock.core.telemetry.TelemetryFilter;
 import io.interlock.core.telemetry.TelemetryProgress;
@@ -42,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class Decider {
     private static final long IDLE_TICK_INTERVAL_MS = 500;
 
-    private static final long MAX_UPGRADE_DELAY_MS = 2_000;
-
     private final InterlockState state;
     private final long term;
     private final ArchiveLookup archive;
@@ -53,7 +49,6 @@ public final class Decider {
 
     private TelemetryProgress telemetryProgress;
     private long termStartMs;
-    private long upgradeDeadlineMs = Long.MAX_VALUE;
     private long logTimeMs;
     private long wallTimeMs;
 
@@ -74,6 +69,7 @@ public final class Decider {
         long unprovenMs = Math.max(0, logTimeMs - Math.max(state.getLogTimeMs(), newTerm.provenLogTimeMs()));
         emitEntry(newTerm);
         if (state.isBootstrapped()) {
+            decideUpgrade(FormatLevel.OLDEST_WRITTEN);
             state.getTables().stations().getStreams().forEach(stream -> unconfirmedGateways.addAll(stream.gateways()));
         }
         telemetryProgress = new TelemetryProgress(
@@ -120,41 +116,21 @@ public final class Decider {
             throw RejectedException.createConflict("A cluster that was never bootstrapped cannot be restored");
         }
         requireGreaterIncarnation(restore.incarnation());
-        Set<String> unstoredIds = Set.copyOf(ReleaseDecider.listUnstoredWithdrawals(state, archive));
         emitEntry(restore);
-        ReleaseDecider.createRestoreWithdrawal(state, unstoredIds).ifPresent(this::emitEntry);
+        ReleaseDecider.createRestoreWithdrawal(state).ifPresent(this::emitEntry);
     }
 
-    /**
-     * Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. It emits nothing while a
-     * breaker is about to move, for up to {@link #MAX_UPGRADE_DELAY_MS}, so the caller repeats it until the level is reached.
-     */
+    /** Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. */
     public void decideUpgrade(int supportedLevel) {
         int previousLevel = state.getFormatLevel();
         if (previousLevel >= supportedLevel) {
             return;
         }
-        upgradeDeadlineMs = Math.min(upgradeDeadlineMs, logTimeMs + MAX_UPGRADE_DELAY_MS);
-        if (logTimeMs < upgradeDeadlineMs && hasAcknowledgedBreakerCommand()) {
-            return;
-        }
         emitUnconverted(FormatConverter.convertToLevel(
                 new EntryContent.Upgrade(supportedLevel, previousLevel), supportedLevel));
-        if (previousLevel < OrderTable.EVENT_LEVEL && supportedLevel >= OrderTable.EVENT_LEVEL) {
+        if (previousLevel < OrderTable.EVENT_LEVEL) {
             ReleaseDecider.repeatRestoreWithdrawal(state, archive).ifPresent(this::emitEntry);
         }
-    }
-
-    /** Below format level 4, an acknowledgement stores no proof that the command explains the next movement of a breaker. */
-    private boolean hasAcknowledgedBreakerCommand() {
-        if (!state.isBootstrapped()) {
-            return false;
-        }
-        PermitTable permits = state.getTables().permits();
-        return permits.getPermitsInField().stream()
-                .filter(tracked -> tracked.acknowledged() && tracked.getPermit().state() == PermitState.DISPATCHED)
-                .map(tracked -> permits.getCommand(tracked.getPermit()).device())
-                .anyMatch(device -> state.getModel().getSwitchKind(device) == SwitchKind.BREAKER);
     }
 
     /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */

@@ -349,11 +349,10 @@ class OpeningTest {
     void endsTheWindowOfACommandFromBeforeTheUpgrade() {
         interlock = StateFixtures.createRing(FormatLevel.OLDEST);
         assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
-        interlock.startTerm(100);
-        interlock.advanceTime(45_000, "A");
-        assertRefused(requestOpening("coupler"), ReasonCode.PERMIT_CONFLICT);
         interlock.reloadFollower();
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        interlock.startTerm(100);
+        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.OLDEST_WRITTEN);
+        interlock.advanceTime(45_000, "A");
         assertAccepted(requestOpening("coupler"));
         assertThat(interlock
                         .sendReports("g1", interlock.createChangeReport("b.bc", PointValue.OPEN))

@@ -1,7 +1,6 @@
 package io.interlock.core.decider;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.OpenSwitch;
@@ -529,14 +528,6 @@ class OrderCircuitTest extends AbstractOrderTest {
         network.changePoint("V1", PointValue.LIVE);
         network.changePoint("V", PointValue.DEAD);
         return network;
-    }
-
-    @Test
-    void rejectsAWithdrawalThatTheFormatLevelCannotStore() {
-        interlock = createInterlock(2);
-        interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
-
-        assertThatThrownBy(() -> submitRelease("Q1", true, null)).hasMessageContaining("every replica is upgraded");
     }
 
     @Test

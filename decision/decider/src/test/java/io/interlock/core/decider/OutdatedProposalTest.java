@@ -36,7 +36,7 @@ class OutdatedProposalTest {
             new AdminAction.UpdateUser(new User("alice", List.of(Role.OPERATOR), true, List.of(), true));
 
     static Stream<Arguments> listActionPairs() {
-        return IntStream.of(FormatLevel.OLDEST, FormatLevel.NEWEST)
+        return IntStream.of(FormatLevel.OLDEST_WRITTEN, FormatLevel.NEWEST)
                 .boxed()
                 .flatMap(level -> Stream.of(
                         Arguments.of(level, RESTRICTION, DISABLING, true),
@@ -98,7 +98,6 @@ class OutdatedProposalTest {
         interlock.startTerm(0);
 
         assertThat(tryApprove(interlock, pending)).isFalse();
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
         assertThat(interlock.getState().getProposedChanges()).isEmpty();
     }
 

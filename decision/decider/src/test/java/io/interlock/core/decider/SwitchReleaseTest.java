@@ -17,7 +17,6 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +119,7 @@ class SwitchReleaseTest {
         old.changePoint("A0", PointValue.OPEN);
         old.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("A0"), false, null, "patrolled"));
 
+        old.startTerm(0);
         old.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
         old.reloadFollower();
 
@@ -230,17 +230,15 @@ class SwitchReleaseTest {
         TestInterlock restored = AbstractOrderTest.createInterlock(3);
         restored.changePoint("Q1", PointValue.CLOSED);
         restored.createChangeReport("Q1", PointValue.OPEN);
+        restored.startTerm(0);
         restored.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
         restored.connectStations();
-        restored.getDecider().decideUpgrade(4);
 
         InterlockState state = restored.getState();
         assertThat(state.findOpenSwitch(state.getModel().getPoints().requireIndex("Q1"))
                         .isUnreleasedTrip())
                 .isTrue();
-        KnownBugs.expectFailure(
-                "operations-150",
-                () -> assertThat(state.findAlarm(AlarmCode.TRIP, "A")).isNull());
+        assertThat(state.findAlarm(AlarmCode.TRIP, "A")).isNull();
     }
 
     private static ModelDefinition createModel(Position disconnectorPosition) {

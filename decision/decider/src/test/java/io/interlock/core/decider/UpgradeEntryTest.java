@@ -1,20 +1,18 @@
 package io.interlock.core.decider;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AdminChange;
-import io.interlock.core.api.Decision;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.OrderStep;
-import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.Submission;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
-import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
@@ -29,7 +27,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeEntryTest {
@@ -54,88 +51,44 @@ class UpgradeEntryTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void raisesAnOlderLevelBeforeItRestores(int formatLevel) {
+        TestInterlock interlock = createCluster(formatLevel);
+        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        createClosingOrder(interlock);
+
+        interlock.startTerm(0);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+
+        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.OLDEST_WRITTEN);
+        assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNotNull();
+    }
+
+    /** Release 4.0.0 logged such a withdrawal under a fixed request id, because level 2 cannot store it. */
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void storesTheWithdrawalOfARestoreAtLevel2UnlessItWasReleased(boolean isReleased) {
         TestInterlock interlock = createCluster(2);
         interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-        createClosingOrder(interlock);
-        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        long version = interlock.getState().getVersion();
+        interlock.getDecider().decideReport(new EntryContent.Restore(2, "test"));
+        interlock
+                .getDecider()
+                .decideReport(new EntryContent.Answer(
+                        new Receipt(
+                                new Submission(
+                                        SwitchRelease.RESTORE_USER,
+                                        new Request.ReleaseSwitches("restore-2", List.of("Q0"), true, version, "lost")),
+                                new SwitchRelease(SwitchRelease.RESTORE_USER, true, List.of("Q0"), List.of())),
+                        null));
         if (isReleased) {
             interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
         }
         interlock.reloadFollower();
+
         interlock.startTerm(0);
 
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-
         assertThat(interlock.getState().findOpenSwitch(0).withdrawal() == null).isEqualTo(isReleased);
-    }
-
-    @Test
-    void rejectsTheCloseOfARestoredOrderAtLevel2UntilItsBreakerIsReleased() {
-        TestInterlock interlock = createCluster(2);
-        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-        String orderId = createClosingOrder(interlock);
-        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, orderId, false));
-        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
-        interlock.connectStations();
-        Request.Command step = AbstractOrderTest.createStep(orderId, "Q0", Action.CLOSE);
-
-        assertThatThrownBy(() -> interlock.submitRequest("alice", step)).hasMessageContaining("the restore");
-
-        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
-        assertThat(((Decision) interlock.submitRequest("alice", step)).reasons())
-                .isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "false, true"})
-    void keepsTheWithdrawalOfARestoreAtLevel2AfterItsOrderIsCancelled(boolean isUpgraded, boolean isRestoredAgain) {
-        TestInterlock interlock = createCluster(2);
-        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-        restoreAndCancelOrder(interlock);
-        if (isUpgraded) {
-            interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-        }
-        if (isRestoredAgain) {
-            interlock.getDecider().decideRestore(new EntryContent.Restore(3, "test"));
-            interlock.connectStations();
-        }
-
-        assertThatThrownBy(() -> submitClosingOrder(interlock)).hasMessageContaining("the restore");
-    }
-
-    @Test
-    void releasesANormallyOpenBreakerThatARestoreAtLevel2HasWithdrawn() {
-        TestInterlock interlock = new TestInterlock(
-                new TestNetworkBuilder()
-                        .addSource("G", "bus")
-                        .addBreaker("Q0", "bus", "bay", Position.OPEN)
-                        .buildDefinition(),
-                RuleModes.DEFAULTS,
-                2);
-        interlock.connectStations();
-        restoreAndCancelOrder(interlock);
-
-        SwitchRelease release = (SwitchRelease) interlock.submitRequest(
-                "alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
-
-        assertThat(release.devices()).containsExactly("Q0");
-        assertThat(submitClosingOrder(interlock).reasons()).isEmpty();
-    }
-
-    @Test
-    void endsTheWithdrawalOfARestoreAtLevel2WhenItsBreakerHasMoved() {
-        TestInterlock interlock = createCluster(2);
-        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-        restoreAndCancelOrder(interlock);
-
-        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.CLOSE));
-        interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-
-        assertThatCode(() -> submitClosingOrder(interlock)).doesNotThrowAnyException();
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-        assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
     }
 
     @Test
@@ -165,40 +118,6 @@ class UpgradeEntryTest {
         assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
     }
 
-    @Test
-    void defersTheUpgradeUntilAnAcknowledgedBreakerHasMoved() {
-        TestInterlock interlock = createCluster(3);
-        acknowledgeOpening(interlock);
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-
-        interlock.changePoint("Q0", PointValue.OPEN);
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-
-        assertThat(interlock.getState().findOpenSwitch(0).openedBy()).isEqualTo("alice");
-        assertThat(interlock.getState().getAlarms()).isEmpty();
-        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
-    }
-
-    @Test
-    void defersTheUpgradeForAtMostTwoSeconds() {
-        TestInterlock interlock = createCluster(3);
-        Decision opening = acknowledgeOpening(interlock);
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-
-        interlock.advanceTime(2_000);
-        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
-
-        assertThat(interlock
-                        .getState()
-                        .getTables()
-                        .permits()
-                        .findPermit(opening.permitId())
-                        .getPermit()
-                        .state())
-                .isEqualTo(PermitState.DISPATCHED);
-        assertThat(interlock.getState().getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
-    }
-
     private TestInterlock createCluster(int formatLevel) {
         TestInterlock interlock = new TestInterlock(network.buildDefinition(), RuleModes.DEFAULTS, formatLevel);
         interlock.connectStations();
@@ -211,25 +130,6 @@ class UpgradeEntryTest {
                 new Request.OrderRequest.CreateOrder(
                         null, "Return", List.of(new OrderStep("Q0", Action.CLOSE, false, null)), false, List.of()));
         return order.id();
-    }
-
-    private static void restoreAndCancelOrder(TestInterlock interlock) {
-        String orderId = createClosingOrder(interlock);
-        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
-        interlock.connectStations();
-        interlock.submitRequest("alice", new Request.OrderRequest.CancelOrder(null, orderId, null));
-    }
-
-    private static Decision submitClosingOrder(TestInterlock interlock) {
-        String orderId = createClosingOrder(interlock);
-        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, orderId, false));
-        return (Decision) interlock.submitRequest("alice", AbstractOrderTest.createStep(orderId, "Q0", Action.CLOSE));
-    }
-
-    private static Decision acknowledgeOpening(TestInterlock interlock) {
-        Decision opening = interlock.requestAndDispatch("Q0", Action.OPEN);
-        interlock.reportStatus(opening.station(), opening.permitId(), CommandStatus.ACKNOWLEDGED);
-        return opening;
     }
 
     @Test

@@ -10,6 +10,9 @@ public final class FormatLevel {
     /** The level of release 1.0.0. */
     public static final int OLDEST = 1;
 
+    /** The level of release 4.0.0, the oldest that can be a peer. A leader raises a lower level before it decides anything. */
+    public static final int OLDEST_WRITTEN = 4;
+
     /** The highest level that this software supports, at which a new cluster starts. */
     public static final int NEWEST = 5;
 

@@ -40,9 +40,6 @@ public final class MemberMonitor {
 
     private void checkMembers() {
         InterlockState state = sequencer.getSpeculativeState();
-        if (state.getFormatLevel() < Alarm.LIFE_CYCLE_LEVEL) {
-            return;
-        }
         long sinceNs = context.getLoop().getMonotonicTimeNs() - SILENCE_TIMEOUT_NS;
         ReplicationStatus status = context.environment().log().getStatus();
         List<String> silentIds = status.members().stream()
@@ -73,7 +70,7 @@ public final class MemberMonitor {
                     "%d of %d replicas do not respond. Without a majority, the service refuses every command."
                             .formatted(silentIds.size(), status.members().size())));
         }
-        if (state.getFormatLevel() >= StationFindings.BASELINE_LEVEL && !lostIds.equals(stored.lostIds())) {
+        if (!lostIds.equals(stored.lostIds())) {
             sequencer.submitReport(
                     new EntryContent.Findings(List.of(stored.withLostIds(lostIds)), List.of(), List.of()));
         }

@@ -65,10 +65,6 @@ final class AdminDecider {
             throw RejectedException.createConflict("The proposer '" + change.proposedBy() + "' of change " + change.id()
                     + " is no longer an administrator");
         }
-        if (state.isPossiblyOutdated(change.id())) {
-            throw RejectedException.createConflict("Change " + change.id()
-                    + " may predate a change of the same subject; reject it and propose it again");
-        }
         validateAction(change.action(), proposal.model());
         if (change.action() instanceof AdminAction.IssueToken issue) {
             new AccountDecider(context)

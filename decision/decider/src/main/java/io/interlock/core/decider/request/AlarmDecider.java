@@ -61,7 +61,7 @@ final class AlarmDecider {
                 "the clearing of alarm " + alarm.id());
         return attestations.size() == 1
                 ? alarm.withState(Alarm.State.ACTIVE, attestations, null)
-                : alarm.withState(Alarm.State.CLEARED, attestations, findWallTimeMs());
+                : alarm.withState(Alarm.State.CLEARED, attestations, context.wallTimeMs());
     }
 
     private Alarm requireAlarm(User user, String alarmId, @Nullable Long networkVersion, List<Alarm> candidates) {
@@ -93,17 +93,9 @@ final class AlarmDecider {
     }
 
     private Alarm markAcknowledged(Alarm alarm, User user) {
-        boolean isEnded =
-                hasLifeCycle() ? !alarm.code().hasCondition() : alarm.code().isOccurrence();
         return alarm.withAcknowledgement(
-                isEnded ? Alarm.State.ACKNOWLEDGED : alarm.state(), user.name(), findWallTimeMs());
-    }
-
-    private @Nullable Long findWallTimeMs() {
-        return hasLifeCycle() ? context.wallTimeMs() : null;
-    }
-
-    private boolean hasLifeCycle() {
-        return context.state().getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL;
+                alarm.code().hasCondition() ? alarm.state() : Alarm.State.ACKNOWLEDGED,
+                user.name(),
+                context.wallTimeMs());
     }
 }

@@ -27,7 +27,6 @@ import io.interlock.core.explain.Hazards;
 import io.interlock.core.explain.ReasonClause;
 import io.interlock.core.explain.Remedies;
 import io.interlock.core.explain.Verdict;
-import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
@@ -388,7 +387,6 @@ public final class CommandDecider {
             outcome = permit.state() == PermitState.ISSUED ? Outcome.PERMITTED : Outcome.DISPATCHED;
             permitId = permit.id();
         }
-        Verdict.Approval logged = state.getFormatLevel() > FormatLevel.OLDEST ? approval : null;
         Decision decision = new Decision(
                 context.createId(IdType.DECISION),
                 outcome,
@@ -409,11 +407,11 @@ public final class CommandDecider {
                         ? List.of()
                         : preemptedPermits.stream().map(Permit::id).toList(),
                 SafetyChecker.EVALUATOR_VERSION,
-                logged == null ? null : checker.getEvaluator().explainApproval(logged, findWaiver(permit)));
+                approval == null ? null : checker.getEvaluator().explainApproval(approval, findWaiver(permit)));
         return new EntryContent.Answer(
                 new Receipt(new Submission(user.name(), request), decision),
                 record,
                 List.copyOf(preemptedPermits),
-                logged == null ? null : checker.encodeProof(logged));
+                approval == null ? null : checker.encodeProof(approval));
     }
 }

@@ -117,9 +117,6 @@ public final class OrderDecider {
             return;
         }
         String obstacle = OrderRules.findCloseObstacle(context.state(), resolved.device());
-        if (obstacle == null) {
-            obstacle = ReleaseDecider.findRestoreObstacle(context.state(), context.archive(), resolved.device());
-        }
         if (obstacle != null) {
             throw RejectedException.createConflict(
                     "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));

@@ -14,7 +14,6 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
-import io.interlock.core.state.table.CommandProgress;
 import io.interlock.core.state.table.ProxyTable;
 import io.interlock.core.state.table.StationStream;
 import java.util.List;
@@ -51,7 +50,7 @@ final class ProxyDecider {
                 ? decider.decideDispatch(user, dispatch)
                 : decider.decideCommand(user, (Request.Command) apiRequest);
         PermitRecord record = answer.permit();
-        if (record != null && request.synchronize() && state.getFormatLevel() >= CommandProgress.FORMAT_LEVEL) {
+        if (record != null && request.synchronize()) {
             // Without synchroCheck it was checked as a plain close, but the RTU may still wait for synchronism.
             record = record.withSynchronizer(state.getModel());
         }

@@ -1,7 +1,6 @@
 package io.interlock.core.decider.request;
 
 import io.interlock.core.api.Movement;
-import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Receipt;
@@ -17,44 +16,33 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
-import io.interlock.core.state.order.OrderTable;
 import io.interlock.core.state.supervision.OpenSwitches;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Decides the release of tripped and switched-off devices for use by plans. */
 public final class ReleaseDecider {
     private ReleaseDecider() {}
 
     /**
-     * Returns the entry that follows a restore, if it needs one. It withdraws the releases that remain below format level 4, and
-     * each breaker that an order has yet to close: that order may have run in the lost entries, and the breaker may have tripped.
-     *
-     * @param unstoredIds the result of {@link #listUnstoredWithdrawals} before the restore, which the entry repeats
+     * Returns the entry that follows a restore, if it needs one. It withdraws each breaker that an order has yet to close:
+     * that order may have run in the lost entries, and the breaker may have tripped.
      */
-    public static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state, Set<String> unstoredIds) {
+    public static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state) {
         Set<String> pendingCloses = findPendingCloses(state);
         GridModel model = state.getModel();
         List<String> devices = IntStream.range(0, model.getSwitchCount())
-                .filter(device -> needsWithdrawal(state, device, pendingCloses)
-                        || unstoredIds.contains(model.getPoints().getId(device)))
+                .filter(device -> needsWithdrawal(state, device, pendingCloses))
                 .mapToObj(model.getPoints()::getId)
                 .toList();
-        boolean isStored = state.getFormatLevel() >= OrderTable.EVENT_LEVEL;
-        return isStored
-                ? createWithdrawal(null, null, devices)
-                : createWithdrawal(formatRestoreRequestId(state), state.getVersion(), devices);
+        return createWithdrawal(devices);
     }
 
     /**
@@ -62,35 +50,12 @@ public final class ReleaseDecider {
      * at that level.
      */
     public static Optional<EntryContent.Answer> repeatRestoreWithdrawal(InterlockState state, ArchiveLookup archive) {
-        return createWithdrawal(null, null, listArchivedWithdrawals(state, archive));
-    }
-
-    /** Returns a sentence on why no order may close {@code device} until that entry is logged, or null if one may. */
-    static @Nullable String findRestoreObstacle(InterlockState state, ArchiveLookup archive, int device) {
-        Set<String> withdrawnIds = Set.copyOf(listUnstoredWithdrawals(state, archive));
-        if (withdrawnIds.isEmpty()) {
-            return null;
-        }
-        GridModel model = state.getModel();
-        IntPredicate isWithdrawn =
-                other -> withdrawnIds.contains(model.getPoints().getId(other));
-        OptionalInt withdrawn = isWithdrawn.test(device)
-                ? OptionalInt.of(device)
-                : new CircuitSearch(state.getTopology()).findRestrictedEnd(device, isWithdrawn);
-        return withdrawn.isEmpty()
-                ? null
-                : "The release of %s was withdrawn by %s. An order energizes its circuit only after a release."
-                        .formatted(model.describePoint(withdrawn.getAsInt()), SwitchRelease.RESTORE_USER);
-    }
-
-    /** Lists the switches whose withdrawal by the last restore is in force, but which the format level cannot store. */
-    public static List<String> listUnstoredWithdrawals(InterlockState state, ArchiveLookup archive) {
-        return state.getFormatLevel() >= OrderTable.EVENT_LEVEL ? List.of() : listArchivedWithdrawals(state, archive);
+        return createWithdrawal(listArchivedWithdrawals(state, archive));
     }
 
     /** Lists the switches of the last restore's archived withdrawal that have neither moved nor been released since. */
     private static List<String> listArchivedWithdrawals(InterlockState state, ArchiveLookup archive) {
-        Receipt original = archive.findReceipt(SwitchRelease.RESTORE_USER, formatRestoreRequestId(state));
+        Receipt original = archive.findReceipt(SwitchRelease.RESTORE_USER, "restore-" + state.getIncarnation());
         if (original == null || !(original.submission().request() instanceof Request.ReleaseSwitches withdrawal)) {
             return List.of();
         }
@@ -112,14 +77,8 @@ public final class ReleaseDecider {
                 && OrderRules.findRestriction(state, device) == null;
     }
 
-    private static String formatRestoreRequestId(InterlockState state) {
-        return "restore-" + state.getIncarnation();
-    }
-
-    private static Optional<EntryContent.Answer> createWithdrawal(
-            @Nullable String requestId, @Nullable Long networkVersion, List<String> devices) {
-        Request request =
-                new Request.ReleaseSwitches(requestId, devices, true, networkVersion, "A later trip may be lost");
+    private static Optional<EntryContent.Answer> createWithdrawal(List<String> devices) {
+        Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");
         Receipt receipt = new Receipt(
                 new Submission(SwitchRelease.RESTORE_USER, request),
                 new SwitchRelease(SwitchRelease.RESTORE_USER, true, devices, List.of()));
@@ -135,37 +94,22 @@ public final class ReleaseDecider {
                 .collect(Collectors.toSet());
     }
 
-    private static boolean isReleased(InterlockState state, int device) {
-        OpenSwitch opening = state.findOpenSwitch(device);
-        return opening != null && opening.releasedBy() != null;
-    }
-
     private static boolean needsWithdrawal(InterlockState state, int device, Set<String> pendingCloses) {
-        if (isReleased(state, device)) {
-            return true;
-        }
         return pendingCloses.contains(state.getModel().getPoints().getId(device))
                 && state.getModel().getSwitchKind(device).isLoadBreaking()
                 && state.getSupervision().findKnownValue(device, state.getTables()) == Reading.OPEN
                 && OrderRules.findRestriction(state, device) == null;
     }
 
-    static SwitchRelease releaseSwitches(
-            InterlockState state, ArchiveLookup archive, User user, Request.ReleaseSwitches request) {
+    static SwitchRelease releaseSwitches(InterlockState state, User user, Request.ReleaseSwitches request) {
         DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);
         int count = request.devices().size();
         if (count == 0 || count > Request.ReleaseSwitches.MAX_DEVICE_COUNT) {
             throw RejectedException.createInvalid("The release names %d devices; expected 1 to %d"
                     .formatted(count, Request.ReleaseSwitches.MAX_DEVICE_COUNT));
         }
-        if (request.withdraw() && state.getFormatLevel() < OrderTable.EVENT_LEVEL) {
-            throw RejectedException.createConflict(
-                    "A withdrawal cannot be stored until every replica is upgraded. Place a do-not-operate tag or a hold instead");
-        }
         long seenVersion = Objects.requireNonNullElse(request.networkVersion(), Long.MAX_VALUE);
         GridModel model = state.getModel();
-        // Without a stored withdrawal, a normally open switch that has never moved is no OpenSwitch.
-        Set<String> unstoredIds = Set.copyOf(listUnstoredWithdrawals(state, archive));
         List<String> accepted = new ArrayList<>();
         List<String> skipped = new ArrayList<>();
         for (String id : new LinkedHashSet<>(request.devices())) {
@@ -177,10 +121,9 @@ public final class ReleaseDecider {
                     user, List.of(model.getSwitch(device).station()));
             Movement movement = state.findLastMovement(device);
             // A withdrawal outlasts a close without a permit, and only a release can then end it.
-            boolean endsWithdrawal = !request.withdraw()
-                    && state.getFormatLevel() >= OrderTable.CIRCUIT_TRIP_LEVEL
-                    && state.getOrders().getMark(id).withdrawal() != null;
-            boolean isCurrent = (state.findOpenSwitch(device) != null || endsWithdrawal || unstoredIds.contains(id))
+            boolean endsWithdrawal =
+                    !request.withdraw() && state.getOrders().getMark(id).withdrawal() != null;
+            boolean isCurrent = (state.findOpenSwitch(device) != null || endsWithdrawal)
                     && (movement == null || movement.networkVersion() <= seenVersion)
                     && (request.withdraw() || state.getOrders().getMark(id).withdrawalVersion() <= seenVersion);
             (isCurrent ? accepted : skipped).add(id);

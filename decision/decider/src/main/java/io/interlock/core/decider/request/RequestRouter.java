@@ -71,7 +71,7 @@ public final class RequestRouter {
             case Request.AcknowledgeAlarms request ->
                 toAnswer.apply(new AlarmDecider(context).acknowledgeAlarms(user, request));
             case Request.ReleaseSwitches request ->
-                toAnswer.apply(ReleaseDecider.releaseSwitches(context.state(), context.archive(), user, request));
+                toAnswer.apply(ReleaseDecider.releaseSwitches(context.state(), user, request));
             case Request.ClearAlarm request -> toAnswer.apply(new AlarmDecider(context).clearAlarm(user, request));
             case Request.VerifyPoint request ->
                 toAnswer.apply(new CommissioningDecider(context).verifyPoint(user, request));

@@ -92,7 +92,7 @@ final class TagDecider {
                 node,
                 stations,
                 obstacles.isEmpty() ? null : obstacles.getFirst(),
-                context.state().getFormatLevel() >= 3 ? findLiveWarning(request.kind(), target) : null);
+                findLiveWarning(request.kind(), target));
     }
 
     private @Nullable String findLiveWarning(TagKind kind, int target) {
