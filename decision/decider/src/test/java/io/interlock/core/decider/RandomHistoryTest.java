@@ -19,10 +19,14 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateSnapshot;
+import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.log.EntryContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -48,6 +52,37 @@ class RandomHistoryTest {
         }
         System.out.printf("%d commands were executed%n", executionCount);
         assertThat(executionCount).isGreaterThan(SEED_COUNT * 30);
+    }
+
+    /** Each reader jumps among the versions, also across models and terms, while the writer continues. */
+    @Test
+    void keepsEachPublishedVersionUnchangedForOtherThreads() {
+        record Sample(StateVersion version, StateSnapshot expected) {}
+        for (int seed = 0; seed < 10; seed++) {
+            History history = new History(seed);
+            Random random = new Random(seed);
+            List<Sample> samples = new ArrayList<>();
+            List<CompletableFuture<InterlockState>> readers = new ArrayList<>();
+            for (int index = 0; index < 3; index++) {
+                readers.add(CompletableFuture.completedFuture(
+                        history.interlock.getState().copy()));
+            }
+            for (int step = 0; step < STEP_COUNT; step++) {
+                history.runStep();
+                InterlockState state = history.interlock.getState();
+                samples.add(new Sample(state.publishVersion(), state.createSnapshot()));
+                readers.replaceAll(reader -> {
+                    Sample sample =
+                            random.nextBoolean() ? samples.getLast() : samples.get(random.nextInt(samples.size()));
+                    return reader.thenApplyAsync(view -> {
+                        view.moveToVersion(sample.version());
+                        assertThat(view.createSnapshot()).isEqualTo(sample.expected());
+                        return view;
+                    });
+                });
+            }
+            readers.forEach(CompletableFuture::join);
+        }
     }
 
     private static final class History {

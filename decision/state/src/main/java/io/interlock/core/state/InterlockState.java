@@ -46,18 +46,19 @@ import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TimedTable;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 
 /**
- * The replicated state: a deterministic function of the applied log entries. It is not thread-safe, even for reads, so
- * each thread needs its own {@link #copy}. The model, the user directory and all returned records are immutable.
+ * One thread's view of the replicated state, which is a deterministic function of the applied log entries. It holds that
+ * thread's indexes and search arrays, so it is not thread-safe even for reads. Threads share {@link StateVersion}s. The
+ * model, the user directory and all returned records are immutable.
  */
 public final class InterlockState implements OrderContext {
     private static final Quota.Limits OVERRIDE_LIMITS = new Quota.Limits("open overrides", 5_000, 8);
@@ -98,7 +99,7 @@ public final class InterlockState implements OrderContext {
      * At format level 1, which cannot store it, the ids of the proposals that are outdated or came from a snapshot. It may
      * differ between replicas, so only decisions read it.
      */
-    final Set<String> possiblyOutdatedProposals = new HashSet<>();
+    PSet<String> possiblyOutdatedProposals = HashTreePSet.empty();
 
     private long version;
     private long term;
@@ -126,7 +127,8 @@ public final class InterlockState implements OrderContext {
         snapshot.overrides().forEach(state.overrides::putValue);
         snapshot.proposals().forEach(state.proposals::putValue);
         if (state.formatLevel == FormatLevel.OLDEST) {
-            state.getProposedChanges().forEach(change -> state.possiblyOutdatedProposals.add(change.id()));
+            state.possiblyOutdatedProposals = HashTreePSet.from(
+                    state.getProposedChanges().stream().map(AdminChange::id).toList());
         }
         state.settings = snapshot.settings();
         NetworkTables.Snapshot network = snapshot.network();
@@ -164,26 +166,46 @@ public final class InterlockState implements OrderContext {
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
+    /** Returns the current values in constant time. Later entries leave them unchanged. */
+    public StateVersion publishVersion() {
+        InterlockState values = new InterlockState(models);
+        values.shareValuesOf(this, tables == null ? null : tables.publishVersion());
+        return new StateVersion(values);
+    }
+
+    /**
+     * Takes the values of {@code target}, which may be any version, also an older or discarded one. Under the same model,
+     * the cost grows only with the difference, and this thread's indexes then advance by the keys that differ.
+     */
+    public void moveToVersion(StateVersion target) {
+        NetworkTables published = target.values.tables;
+        shareValuesOf(target.values, published == null ? null : published.openVersion(tables));
+    }
+
+    /** Each table's copy shares its contents, because this runs for every entry. */
+    private void shareValuesOf(InterlockState source, @Nullable NetworkTables sourceTables) {
+        version = source.version;
+        term = source.term;
+        logTimeMs = source.logTimeMs;
+        incarnation = source.incarnation;
+        modelVersion = source.modelVersion;
+        restoreLogTimeMs = source.restoreLogTimeMs;
+        formatLevel = source.formatLevel;
+        ruleModes = source.ruleModes;
+        users = source.users;
+        settings = source.settings;
+        possiblyOutdatedProposals = source.possiblyOutdatedProposals;
+        orders = source.orders.copy();
+        proxyTable = source.proxyTable.copy();
+        supervision = source.supervision == null ? null : source.supervision.copy();
+        overrides = source.overrides.copy();
+        proposals = source.proposals.copy();
+        tables = sourceTables;
+    }
+
+    /** Returns another view of the current version, with indexes of its own. */
     public InterlockState copy() {
-        InterlockState copy = new InterlockState(models);
-        copy.version = version;
-        copy.term = term;
-        copy.logTimeMs = logTimeMs;
-        copy.incarnation = incarnation;
-        copy.modelVersion = modelVersion;
-        copy.restoreLogTimeMs = restoreLogTimeMs;
-        copy.formatLevel = formatLevel;
-        copy.ruleModes = ruleModes;
-        copy.users = users;
-        copy.orders = orders.copy();
-        copy.proxyTable = proxyTable.copy();
-        copy.settings = settings;
-        copy.possiblyOutdatedProposals.addAll(possiblyOutdatedProposals);
-        copy.supervision = supervision == null ? null : supervision.copy();
-        copy.overrides = overrides.copy();
-        copy.proposals = proposals.copy();
-        copy.tables = tables == null ? null : tables.copy();
-        return copy;
+        return publishVersion().openState();
     }
 
     /**

@@ -3,21 +3,33 @@ package io.interlock.core.kernel.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.network.RecentTrips.Trip;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RecentTripsTest {
-    private final List<Integer> changedBreakers = new ArrayList<>();
-    private long oldestDispatchVersion = 10;
-    private final RecentTrips trips = new RecentTrips(changedBreakers::add, () -> oldestDispatchVersion);
+    private final NetworkState state = new NetworkState(createModel());
+    private final RecentTrips trips = state.getRecentTrips();
+    private long changeCount;
+
+    @BeforeEach
+    void dispatchDisconnector() {
+        dispatchClose("Q1", 10);
+        changeCount = state.getChangeCount();
+    }
 
     @Test
     void ignoresATripThatTheCheckOfEveryDispatchHasSeen() {
         trips.addTrip(new Trip(3, 10));
 
         assertThat(trips.isEmpty()).isTrue();
-        assertThat(changedBreakers).isEmpty();
+        assertThat(listChangedKeys()).isEmpty();
     }
 
     @Test
@@ -26,7 +38,7 @@ class RecentTripsTest {
 
         assertThat(trips.isEmpty()).isFalse();
         assertThat(trips.listTrips()).containsExactly(new Trip(3, 12), new Trip(7, 13));
-        assertThat(changedBreakers).containsExactly(7, 3, 7);
+        assertThat(listChangedKeys()).containsExactly(7, 3, 7);
     }
 
     @Test
@@ -41,9 +53,10 @@ class RecentTripsTest {
     @Test
     void removesOnlyTheTripsUpToTheOldestRemainingDispatch() {
         List.of(new Trip(1, 11), new Trip(2, 12), new Trip(3, 13)).forEach(trips::addTrip);
-        oldestDispatchVersion = 12;
+        dispatchClose("Q2", 12);
+        assertThat(trips.listTrips()).hasSize(3);
 
-        trips.removeOutdatedTrips();
+        state.removeOutstanding(state.getModel().getPoints().requireIndex("Q1"), "Q1");
 
         assertThat(trips.listTrips()).containsExactly(new Trip(3, 13));
     }
@@ -51,10 +64,28 @@ class RecentTripsTest {
     @Test
     void copiesItsTrips() {
         trips.addTrip(new Trip(3, 12));
-        RecentTrips copy = new RecentTrips(breaker -> {}, () -> oldestDispatchVersion);
 
-        copy.copyTrips(trips);
+        RecentTrips copy = new NetworkState(state.publishNetwork()).getRecentTrips();
 
         assertThat(copy.listTrips()).containsExactly(new Trip(3, 12));
+    }
+
+    private void dispatchClose(String device, long checkVersion) {
+        Command command = new Command(state.getModel().getPoints().requireIndex(device), Action.CLOSE, false);
+        state.putOutstanding(
+                new OutstandingCommand(device, "alice", command, OutstandingCommand.Phase.DISPATCHED, checkVersion, 0));
+    }
+
+    private List<Integer> listChangedKeys() {
+        List<Integer> keys = new ArrayList<>();
+        assertThat(state.replayChanges(changeCount, keys::add)).isTrue();
+        return keys;
+    }
+
+    private static GridModel createModel() {
+        TestNetworkBuilder builder = new TestNetworkBuilder();
+        IntStream.range(0, 8).forEach(index -> builder.addBreaker("B" + index, "a", "b", Position.OPEN));
+        builder.addDisconnector("Q1", "a", "b", Position.OPEN).addDisconnector("Q2", "a", "b", Position.OPEN);
+        return GridModel.compile(builder.buildDefinition());
     }
 }

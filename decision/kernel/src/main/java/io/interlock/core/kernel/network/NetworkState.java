@@ -7,17 +7,15 @@ import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.storage.PagedListMap;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.InseparableNodes;
 import io.interlock.core.model.SwitchKind;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -31,60 +29,74 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Proofs read it through {@link Facts}, as one status for each <em>key</em>. The key of a point is its index, and its
  * status is a set of {@link Status} flags. The keys of the nodes follow, with the {@link Feature}s of their tags.
+ *
+ * <p>An instance belongs to one thread. Threads share values as {@link NetworkVersion}s. An index of the state follows
+ * its change log, which covers both setters and {@link #moveToNetwork}.
  */
 public class NetworkState {
     private static final Reading[] READINGS = Reading.values();
-    private static final int CHANGE_LOG_CAPACITY = 1 << 13;
+    private static final int MIN_CHANGE_LOG_CAPACITY = 1 << 13;
+
+    /** An index is rebuilt faster than it follows changes to more than one in this many keys. */
+    private static final int KEYS_PER_LOGGED_CHANGE = 4;
 
     private final GridModel model;
     private final FeatureIndex featureIndex;
-    private final byte[] readings;
+    private final NetworkPages pages;
+    private final int pointCount;
+
+    /** Equals the statuses of {@link #pages}. Searches read little else, and a flat array needs the fewest loads. */
     private final byte[] statuses;
+
     private final RetainedReadings retainedReadings;
-    private final RecentTrips recentTrips = new RecentTrips(this::updatePoint, this::findOldestDisconnectorDispatch);
-    private final BitSet outOfServiceSensors = new BitSet();
-    private final BitSet taggedDevices = new BitSet();
-    private final BitSet heldSourceNodes = new BitSet();
-    private final IntSet travelingDevices = new IntOpenHashSet();
+    private final RecentTrips recentTrips;
 
-    /** The earthing switches that read CLOSED, now or in any retained readings. */
-    private final IntSet closedEarths = new IntOpenHashSet();
-
-    private final Int2ObjectMap<List<OutstandingCommand>> outstandingByDevice = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<List<String>> portableEarthsByNode = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<List<Hold>> holdsBySection = new Int2ObjectOpenHashMap<>();
-
-    /** A ring buffer of the most recently changed keys. */
-    private final int[] changedKeys = new int[CHANGE_LOG_CAPACITY];
+    /** A ring buffer of the most recently changed keys. Its length is a power of two. */
+    private final int[] changedKeys;
 
     private long changeCount;
 
     /** Creates a state in which no point has reported. */
     public NetworkState(GridModel model) {
-        this.model = model;
-        featureIndex = new FeatureIndex(model);
-        readings = new byte[model.getPoints().size()];
-        statuses = new byte[readings.length + model.getNodes().size() + 1];
-        retainedReadings = new RetainedReadings(statuses.length, this::updatePoint);
-        Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
-        Arrays.fill(statuses, 0, readings.length, (byte) Status.UNKNOWN);
+        this(new NetworkVersion(model, new FeatureIndex(model), NetworkPages.createInitial(model)));
     }
 
-    protected NetworkState(NetworkState original) {
-        model = original.model;
-        featureIndex = original.featureIndex;
-        retainedReadings = original.retainedReadings.copyWithListener(this::updatePoint);
-        readings = original.readings.clone();
-        statuses = original.statuses.clone();
-        outOfServiceSensors.or(original.outOfServiceSensors);
-        taggedDevices.or(original.taggedDevices);
-        recentTrips.copyTrips(original.recentTrips);
-        heldSourceNodes.or(original.heldSourceNodes);
-        travelingDevices.addAll(original.travelingDevices);
-        outstandingByDevice.putAll(original.outstandingByDevice);
-        portableEarthsByNode.putAll(original.portableEarthsByNode);
-        holdsBySection.putAll(original.holdsBySection);
-        closedEarths.addAll(original.closedEarths);
+    /** Creates a state with the values of {@code version}, which its setters leave unchanged. */
+    public NetworkState(NetworkVersion version) {
+        model = version.model;
+        featureIndex = version.featureIndex;
+        pages = version.pages.copy();
+        pointCount = model.getPoints().size();
+        statuses = pages.statuses().toArray();
+        retainedReadings = new RetainedReadings(pages.retainedReadings(), this::updatePoint);
+        recentTrips = new RecentTrips(pages, this::updatePoint);
+        changedKeys = new int
+                [Math.max(MIN_CHANGE_LOG_CAPACITY, Integer.highestOneBit(statuses.length / KEYS_PER_LOGGED_CHANGE))];
+    }
+
+    /** Returns the current values in constant time. */
+    public final NetworkVersion publishNetwork() {
+        return new NetworkVersion(model, featureIndex, pages.copy());
+    }
+
+    /**
+     * Takes the values of {@code version}, and logs each key that differs as a change. It compares values, so {@code
+     * version} may be older, or on another branch of history. It must have the same model.
+     */
+    public final void moveToNetwork(NetworkVersion version) {
+        if (!model.equals(version.model)) {
+            throw new IllegalArgumentException("version belongs to another model than this state");
+        }
+        IntArrayList keys = new IntArrayList();
+        pages.forEachDifferentKey(version.pages, keys::add);
+        pages.moveTo(version.pages);
+        Arrays.sort(keys.elements(), 0, keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            int key = keys.getInt(index);
+            if (index == 0 || key != keys.getInt(index - 1)) {
+                setStatus(key, pages.statuses().get(key));
+            }
+        }
     }
 
     public final GridModel getModel() {
@@ -92,16 +104,14 @@ public class NetworkState {
     }
 
     public final Reading getReading(int point) {
-        return READINGS[readings[point]];
+        return READINGS[pages.readings().get(point)];
     }
 
     public final void setReading(int point, Reading reading) {
-        if (reading.isInTravel() && model.isSwitch(point)) {
-            travelingDevices.add(point);
-        } else if (getReading(point).isInTravel()) {
-            travelingDevices.remove(point);
+        if (reading.isInTravel() || getReading(point).isInTravel()) {
+            pages.travelingDevices().set(point, reading.isInTravel() && model.isSwitch(point));
         }
-        readings[point] = (byte) reading.ordinal();
+        pages.readings().set(point, (byte) reading.ordinal());
         updatePoint(point);
     }
 
@@ -117,12 +127,12 @@ public class NetworkState {
 
     /** Returns the outstanding commands of {@code device}, ordered by permit id. */
     public final List<OutstandingCommand> getOutstanding(int device) {
-        return outstandingByDevice.getOrDefault(device, List.of());
+        return pages.outstandingByDevice().get(device);
     }
 
     /** Returns the devices that have an outstanding command, in ascending order. */
     public final int[] listOutstandingDevices() {
-        return outstandingByDevice.keySet().intStream().sorted().toArray();
+        return pages.outstandingByDevice().listKeys().toIntArray();
     }
 
     /** Adds {@code outstanding}, or replaces the entry with its permit id. */
@@ -147,7 +157,7 @@ public class NetworkState {
 
     /** Returns the ids of the portable earths at {@code node}, in ascending order. */
     public final List<String> getPortableEarths(int node) {
-        return portableEarthsByNode.getOrDefault(node, List.of());
+        return pages.portableEarthsByNode().get(node);
     }
 
     /** Adds an earth at {@code node} that every rule treats as an earthing switch that reads CLOSED. */
@@ -160,12 +170,13 @@ public class NetworkState {
     }
 
     public final List<Hold> getHolds(int section) {
-        return holdsBySection.getOrDefault(section, List.of());
+        return pages.holdsBySection().get(section);
     }
 
     /** The first node of a held section has the feature {@link Feature#HOLD}. */
     public final void setHolds(int section, List<Hold> holds) {
-        storeList(holdsBySection, section, holds);
+        PagedListMap<Hold> holdsBySection = pages.holdsBySection();
+        holdsBySection.put(section, holds);
         int firstNode = model.getSectionNodes(section).getInt(0);
         setTagFeatures(getNodeKey(firstNode), HOLD, !holds.isEmpty());
         IntSet nodes = InseparableNodes.findAround(model, firstNode);
@@ -179,38 +190,36 @@ public class NetworkState {
                     getNodeKey(node),
                     HELD_SOURCE,
                     isHeld && !model.getNodeSources(node).isEmpty());
-            heldSourceNodes.set(node, (statuses[getNodeKey(node)] & HELD_SOURCE) != 0);
+            pages.heldSourceNodes().set(node, (statuses[getNodeKey(node)] & HELD_SOURCE) != 0);
         });
         setTagFeatures(getGridKey(), HOLD, !holdsBySection.isEmpty());
     }
 
     /** Returns whether any node has the feature {@link Feature#HELD_SOURCE}. */
     public final boolean hasHeldSources() {
-        return !heldSourceNodes.isEmpty();
+        return !pages.heldSourceNodes().isEmpty();
     }
 
     /** Returns whether {@code device} has a do-not-operate tag. */
     public final boolean isTagged(int device) {
-        return taggedDevices.get(device);
+        return pages.taggedDevices().contains(device);
     }
 
     public final void setTagged(int device, boolean isTagged) {
-        taggedDevices.set(device, isTagged);
+        pages.taggedDevices().set(device, isTagged);
     }
 
     public final boolean isOutOfService(int sensor) {
-        return outOfServiceSensors.get(sensor);
+        return pages.outOfServiceSensors().contains(sensor);
     }
 
     public final int[] getOutOfServiceSensors() {
-        return outOfServiceSensors.isEmpty()
-                ? new int[0]
-                : outOfServiceSensors.stream().toArray();
+        return pages.outOfServiceSensors().listElements().toIntArray();
     }
 
     /** Rules and colors ignore a sensor that is out of service, whatever it reads. */
     public final void setOutOfService(int sensor, boolean outOfService) {
-        outOfServiceSensors.set(sensor, outOfService);
+        pages.outOfServiceSensors().set(sensor, outOfService);
         updatePoint(sensor);
     }
 
@@ -220,11 +229,11 @@ public class NetworkState {
 
     /** Passes the keys of all changes after the first {@code count} to {@code action}, or returns false. */
     public final boolean replayChanges(long count, IntConsumer action) {
-        if (changeCount - count >= CHANGE_LOG_CAPACITY) {
+        if (changeCount - count >= changedKeys.length) {
             return false;
         }
         for (long change = count; change < changeCount; change++) {
-            action.accept(changedKeys[(int) (change % CHANGE_LOG_CAPACITY)]);
+            action.accept(changedKeys[(int) change & (changedKeys.length - 1)]);
         }
         return true;
     }
@@ -234,11 +243,11 @@ public class NetworkState {
     }
 
     final IntStream streamTravelingDevices() {
-        return travelingDevices.intStream().sorted();
+        return pages.travelingDevices().listElements().intStream();
     }
 
     public final int getNodeKey(int node) {
-        return readings.length + node;
+        return pointCount + node;
     }
 
     /** Returns the key whose status says whether any hold or portable earth exists. */
@@ -253,40 +262,30 @@ public class NetworkState {
 
     /** Returns the nodes with a portable earth. */
     public final IntList getEarthedNodes() {
-        return IntList.of(portableEarthsByNode.keySet().toIntArray());
+        return pages.portableEarthsByNode().listKeys();
     }
 
     final IntStream streamClosedEarths() {
-        return closedEarths.intStream();
+        return pages.closedEarths().listElements().intStream();
     }
 
     private void setOutstanding(int device, List<OutstandingCommand> commands) {
-        boolean mayOutdateTrips =
-                !recentTrips.isEmpty() && getOutstanding(device).stream().anyMatch(this::isDisconnectorInWindow);
-        storeList(outstandingByDevice, device, commands);
+        boolean wasMoving = pages.movingDisconnectors().contains(device);
+        pages.outstandingByDevice().put(device, commands);
+        pages.movingDisconnectors()
+                .set(
+                        device,
+                        model.getSwitchKind(device) == SwitchKind.DISCONNECTOR
+                                && commands.stream().anyMatch(RecentTrips::isWithinWindow));
         updatePoint(device);
-        if (mayOutdateTrips) {
+        if (wasMoving) {
             recentTrips.removeOutdatedTrips();
         }
     }
 
-    /** Returns the oldest check version of a disconnector within its operating window, or {@link Long#MAX_VALUE}. */
-    private long findOldestDisconnectorDispatch() {
-        return outstandingByDevice.values().stream()
-                .flatMap(List::stream)
-                .filter(this::isDisconnectorInWindow)
-                .mapToLong(OutstandingCommand::checkVersion)
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
-    private boolean isDisconnectorInWindow(OutstandingCommand permit) {
-        return permit.phase() == OutstandingCommand.Phase.DISPATCHED
-                && model.getSwitchKind(permit.command().device()) == SwitchKind.DISCONNECTOR;
-    }
-
     private void setPortableEarths(int node, Stream<String> earthIds) {
-        storeList(portableEarthsByNode, node, earthIds.distinct().sorted().toList());
+        PagedListMap<String> portableEarthsByNode = pages.portableEarthsByNode();
+        portableEarthsByNode.put(node, earthIds.distinct().sorted().toList());
         setTagFeatures(getNodeKey(node), EARTH | REPORTED_EARTH, portableEarthsByNode.containsKey(node));
         setTagFeatures(getGridKey(), EARTH, !portableEarthsByNode.isEmpty());
     }
@@ -299,25 +298,18 @@ public class NetworkState {
 
     private void updatePoint(int point) {
         if (featureIndex.getPointFeatures(point) == (EARTH | REPORTED_EARTH)) {
-            closedEarths.remove(point);
-            if (getReading(point) == Reading.CLOSED
-                    || retainedReadings.findReading(point, Long.MIN_VALUE) == Reading.CLOSED) {
-                closedEarths.add(point);
-            }
+            pages.closedEarths()
+                    .set(
+                            point,
+                            getReading(point) == Reading.CLOSED
+                                    || retainedReadings.findReading(point, Long.MIN_VALUE) == Reading.CLOSED);
         }
         setStatus(point, Status.of(isOutOfService(point) ? Reading.DEAD : getReading(point), getOutstanding(point)));
     }
 
     private void setStatus(int key, int status) {
         statuses[key] = (byte) status;
-        changedKeys[(int) (changeCount++ % CHANGE_LOG_CAPACITY)] = key;
-    }
-
-    private static <T> void storeList(Int2ObjectMap<List<T>> map, int key, List<T> values) {
-        if (values.isEmpty()) {
-            map.remove(key);
-        } else {
-            map.put(key, List.copyOf(values));
-        }
+        pages.statuses().set(key, (byte) status);
+        changedKeys[(int) changeCount++ & (changedKeys.length - 1)] = key;
     }
 }

@@ -1,8 +1,8 @@
 package io.interlock.core.kernel.network;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.storage.PagedLongArray;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -14,10 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetainedReadings {
     private static final Reading[] READINGS = Reading.values();
-    private static final int BLOCK_SIZE = 64;
 
-    /** For each point: its loss version, then 1 plus the ordinal of its reading; or 0. Unused blocks are null. */
-    private final long[][] blocks;
+    /** For each key: its loss version, then 1 plus the ordinal of its reading; or 0. */
+    private final PagedLongArray entries;
 
     private final IntConsumer listener;
 
@@ -25,22 +24,15 @@ public final class RetainedReadings {
     public record RetainedReading(int point, Reading reading, long lossVersion) {}
 
     /** {@code listener} gets each point whose value may be added or discarded without a change of its effective reading. */
-    RetainedReadings(int keyCount, IntConsumer listener) {
-        blocks = new long[Math.ceilDiv(keyCount, BLOCK_SIZE)][];
-
+    RetainedReadings(PagedLongArray entries, IntConsumer listener) {
+        this.entries = entries;
         this.listener = listener;
-    }
-
-    RetainedReadings copyWithListener(IntConsumer newListener) {
-        RetainedReadings copy = new RetainedReadings(BLOCK_SIZE * blocks.length, newListener);
-        Arrays.setAll(copy.blocks, index -> blocks[index] == null ? null : blocks[index].clone());
-        return copy;
     }
 
     /** Records that the effective reading of {@code point} changed at {@code version}. */
     public void recordChange(int point, Reading previous, Reading reading, long version) {
         if (!reading.isUnknown() || indicatesChange(reading)) {
-            removeEntry(point);
+            entries.set(point, 0);
         } else if (!previous.isUnknown()) {
             addEntry(new RetainedReading(point, previous, version));
         }
@@ -50,47 +42,36 @@ public final class RetainedReadings {
     public void recordReport(int point, Reading reported) {
         Reading retained = findReading(point, Long.MIN_VALUE);
         if (retained != null && (reported.isUnknown() ? indicatesChange(reported) : reported != retained)) {
-            removeEntry(point);
+            entries.set(point, 0);
             listener.accept(point);
         }
     }
 
     @SuppressWarnings("EnumOrdinal") // It is never stored.
     public void addEntry(RetainedReading entry) {
-        int index = entry.point() / BLOCK_SIZE;
-        blocks[index] = blocks[index] == null ? new long[BLOCK_SIZE] : blocks[index];
-        blocks[index][entry.point() % BLOCK_SIZE] =
-                (entry.lossVersion() << Byte.SIZE) + entry.reading().ordinal() + 1;
+        entries.set(
+                entry.point(),
+                (entry.lossVersion() << Byte.SIZE) + entry.reading().ordinal() + 1);
         listener.accept(entry.point());
     }
 
     /** Returns the value of the unknown {@code point} for a permit with {@code checkVersion}, or null. */
     public @Nullable Reading findReading(int point, long checkVersion) {
-        long entry = getEntry(point);
+        long entry = entries.get(point);
         return entry != 0 && entry >> Byte.SIZE > checkVersion ? READINGS[(byte) entry - 1] : null;
     }
 
     /** Lists the entries that a permit with {@code checkVersion} retains, oldest first. */
     public List<RetainedReading> listEntries(long checkVersion) {
-        List<RetainedReading> entries = new ArrayList<>();
-        for (int point = 0; point < BLOCK_SIZE * blocks.length; point++) {
+        List<RetainedReading> retained = new ArrayList<>();
+        entries.forEachNonBlank(point -> {
             Reading reading = findReading(point, checkVersion);
             if (reading != null) {
-                entries.add(new RetainedReading(point, reading, getEntry(point) >> Byte.SIZE));
+                retained.add(new RetainedReading(point, reading, entries.get(point) >> Byte.SIZE));
             }
-        }
-        entries.sort(Comparator.comparingLong(RetainedReading::lossVersion));
-        return entries;
-    }
-
-    private long getEntry(int point) {
-        return blocks[point / BLOCK_SIZE] == null ? 0 : blocks[point / BLOCK_SIZE][point % BLOCK_SIZE];
-    }
-
-    private void removeEntry(int point) {
-        if (getEntry(point) != 0) {
-            blocks[point / BLOCK_SIZE][point % BLOCK_SIZE] = 0;
-        }
+        });
+        retained.sort(Comparator.comparingLong(RetainedReading::lossVersion));
+        return retained;
     }
 
     private static boolean indicatesChange(Reading reading) {

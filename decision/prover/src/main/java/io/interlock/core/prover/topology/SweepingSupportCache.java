@@ -5,14 +5,15 @@ import io.interlock.core.kernel.SupportCache;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
+import io.interlock.core.model.GridModel;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest supports for recent and outstanding commands. A support is a checked fact about the model, so all copies of
- * a state share the entries. Thread-safe: a stored array never changes, and a lost update only costs a new proof.
+ * The latest supports for recent and outstanding commands. A support is a checked fact about the model, so all threads
+ * share the entries. Thread-safe: a stored array never changes, and a lost update only costs a new proof.
  */
 public final class SweepingSupportCache implements SupportCache {
     /** A larger support costs more to watch than it saves. */
@@ -27,18 +28,22 @@ public final class SweepingSupportCache implements SupportCache {
     private final AtomicReferenceArray<ProvenFormula @Nullable []> entriesByCommand;
     private final AtomicInteger sweepIndex;
 
-    /** A sweep keeps the entries of the devices that have a permit in {@code state}. */
-    public SweepingSupportCache(NetworkState state) {
-        this.state = state;
-        entriesByCommand = new AtomicReferenceArray<>(2 * state.getModel().getSwitchCount());
-        sweepIndex = new AtomicInteger();
+    /** The part that the threads share. */
+    record Entries(AtomicReferenceArray<ProvenFormula @Nullable []> byCommand, AtomicInteger sweepIndex) {
+        static Entries createEmpty(GridModel model) {
+            return new Entries(new AtomicReferenceArray<>(2 * model.getSwitchCount()), new AtomicInteger());
+        }
     }
 
-    /** Shares the entries of {@code original}, also across threads. */
-    SweepingSupportCache(NetworkState stateCopy, SweepingSupportCache original) {
-        state = stateCopy;
-        entriesByCommand = original.entriesByCommand;
-        sweepIndex = original.sweepIndex;
+    /** A sweep keeps the entries of the devices that have a permit in {@code state}. */
+    public SweepingSupportCache(NetworkState state) {
+        this(state, Entries.createEmpty(state.getModel()));
+    }
+
+    SweepingSupportCache(NetworkState state, Entries entries) {
+        this.state = state;
+        entriesByCommand = entries.byCommand();
+        sweepIndex = entries.sweepIndex();
     }
 
     @Override

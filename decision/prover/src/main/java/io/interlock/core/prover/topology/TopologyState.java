@@ -21,16 +21,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link NetworkState} with its kernel and the arrays of its searches. Reads fill caches, on which no permit depends.
- * An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
+ * One thread's evaluation context: a {@link NetworkState} with its kernel, its indexes and the arrays of its searches.
+ * Reads fill caches, so an instance is not thread-safe even for reading. Threads share {@link TopologyVersion}s.
  */
 public final class TopologyState extends NetworkState {
     private final WorkMeter meter = new WorkMeter();
-    private final SweepingSupportCache supportCache;
-    private final Kernel kernel;
-    private final SearchGuide guide;
-    private final ProofCache proofCache;
+    private final SharedCaches caches;
     private final OverdueIndex overdueIndex = new OverdueIndex(this);
+    private @Nullable Kernel kernel;
     private @Nullable Workspace workspace;
     private @Nullable LocalColoring coloring;
     private @Nullable IndexSet pointSet;
@@ -38,29 +36,40 @@ public final class TopologyState extends NetworkState {
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
         super(model);
-        supportCache = new SweepingSupportCache(this);
-        kernel = new Kernel(this, supportCache, meter);
-        proofCache = new ProofCache();
-        guide = new SearchGuide(model, new Facts(this).getFeatureIndex());
+        caches = SharedCaches.createEmpty(this);
     }
 
-    private TopologyState(TopologyState original) {
-        super(original);
-        supportCache = new SweepingSupportCache(this, original.supportCache);
-        kernel = new Kernel(this, supportCache, meter);
-        guide = original.guide;
-        proofCache = original.proofCache;
+    /** Creates a context with the values of {@code version}. Its indexes are built at their first use. */
+    public TopologyState(TopologyVersion version) {
+        super(version.network);
+        caches = version.caches;
     }
 
+    /** Returns the current values in constant time. */
+    public TopologyVersion publishVersion() {
+        return new TopologyVersion(publishNetwork(), caches);
+    }
+
+    /** Returns this context after it has moved to {@code version}, or a new one if that has another model or other caches. */
+    public TopologyState openVersion(TopologyVersion version) {
+        if (!caches.equals(version.caches)) {
+            return new TopologyState(version);
+        }
+        moveToNetwork(version.network);
+        return this;
+    }
+
+    /** Returns another context at the current version, whose changes leave this one alone. */
     public TopologyState copy() {
-        return new TopologyState(this);
+        return new TopologyState(publishVersion());
     }
 
     public ProofCache getProofCache() {
-        return proofCache;
+        return caches.proofs();
     }
 
     public Kernel getKernel() {
+        kernel = kernel == null ? new Kernel(this, new SweepingSupportCache(this, caches.supports()), meter) : kernel;
         return kernel;
     }
 
@@ -70,7 +79,7 @@ public final class TopologyState extends NetworkState {
     }
 
     public Workspace getWorkspace() {
-        workspace = workspace == null ? new Workspace(this, guide, getWorkMeter()) : workspace;
+        workspace = workspace == null ? new Workspace(this, getGuide(), getWorkMeter()) : workspace;
         return workspace;
     }
 
@@ -98,7 +107,7 @@ public final class TopologyState extends NetworkState {
     }
 
     SearchGuide getGuide() {
-        return guide;
+        return caches.guide();
     }
 
     /** Returns the reading to show. A sensor is out of service because its value is wrong, so that value is never shown as valid. */

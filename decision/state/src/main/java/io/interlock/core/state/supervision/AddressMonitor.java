@@ -100,7 +100,8 @@ final class AddressMonitor {
         String station = relayed.station();
         RelayedCommand.Response response = relayed.response();
         if (response != null) {
-            storeCommands(station, RelayedExecutes.applyResponse(getCommands(station), relayed, response));
+            supervision.setAwaitedCommands(
+                    station, RelayedExecutes.applyResponse(getCommands(station), relayed, response));
             return;
         }
         long delayMs = relayed.origin() == null ? 0 : relayed.origin().delayMs();
@@ -134,7 +135,7 @@ final class AddressMonitor {
                 delayMs > 0,
                 false);
         if (tracksResponses()) {
-            storeCommands(station, RelayedExecutes.addExecute(getCommands(station), relayed, execute));
+            supervision.setAwaitedCommands(station, RelayedExecutes.addExecute(getCommands(station), relayed, execute));
         } else {
             replaceCommand(station, relayed.device(), execute);
         }
@@ -161,7 +162,7 @@ final class AddressMonitor {
             int device, Action action, boolean hasPermit, boolean mayBeOutdated, long earliestDepartureMs) {
         ModelDefinition.Switch definition = model.getSwitch(device);
         trackDeparture(device, !hasPermit);
-        AddressEvidence evidence = supervision.evidence.findValue(definition.station());
+        AddressEvidence evidence = supervision.evidence.get(definition.station());
         if (!hasPermit
                 && countsOnlyArrivals()
                 && (!getCommands(definition.station()).isEmpty()
@@ -197,7 +198,7 @@ final class AddressMonitor {
                 return Movement.Cause.RELAYED_COMMAND;
             }
         } else if (tracksResponses()) {
-            storeCommands(
+            supervision.setAwaitedCommands(
                     definition.station(),
                     RelayedExecutes.applyUncommandedArrival(
                             getCommands(definition.station()), definition.id(), earliestDepartureMs));
@@ -230,7 +231,7 @@ final class AddressMonitor {
             String station = getStation(arrival.device());
             // A cause that can no longer verify has been replaced by an unequal record.
             verifyByCommand(arrival.device(), arrival.causes()::contains);
-            storeCommands(
+            supervision.setAwaitedCommands(
                     station, RelayedExecutes.applyArrival(getCommands(station), arrival.device(), arrival.action()));
         }
         for (String device : settledDevices) {
@@ -375,10 +376,10 @@ final class AddressMonitor {
 
     /** Prevents every command at {@code station} from verifying its switch, except one for {@code device}. */
     void preventVerification(String station, @Nullable String device) {
-        if (supervision.commands.findValue(station) == null) {
+        if (supervision.commands.get(station) == null) {
             return;
         }
-        supervision.commands.setValue(
+        supervision.setAwaitedCommands(
                 station,
                 getCommands(station).stream()
                         .map(command -> command.device().equals(device) ? command : command.withoutVerification())
@@ -386,18 +387,12 @@ final class AddressMonitor {
     }
 
     private void replaceCommand(String station, String device, @Nullable AwaitedCommand command) {
-        storeCommands(
+        supervision.setAwaitedCommands(
                 station,
                 Stream.concat(
                                 getCommands(station).stream()
                                         .filter(other -> !other.device().equals(device)),
                                 Stream.ofNullable(command))
                         .toList());
-    }
-
-    private void storeCommands(String station, List<AwaitedCommand> commands) {
-        if (!commands.isEmpty() || supervision.commands.findValue(station) != null) {
-            supervision.commands.setValue(station, commands.isEmpty() ? null : List.copyOf(commands));
-        }
     }
 }

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The listed alarms. There is at most one for each code and station, which bounds the table, also in a blackout. */
 public final class AlarmTable {
 
-    private final CopyOnWriteMap<Key, Alarm> alarms;
+    private PSortedMap<Key, Alarm> alarms;
 
     private record Key(AlarmCode code, String station) implements Comparable<Key> {
         @Override
@@ -25,33 +27,33 @@ public final class AlarmTable {
     }
 
     AlarmTable(List<Alarm> listed) {
-        this(new CopyOnWriteMap<>());
+        this(TreePMap.empty());
         listed.forEach(this::storeAlarm);
     }
 
-    private AlarmTable(CopyOnWriteMap<Key, Alarm> alarms) {
+    private AlarmTable(PSortedMap<Key, Alarm> alarms) {
         this.alarms = alarms;
     }
 
     AlarmTable copy() {
-        return new AlarmTable(alarms.copy());
+        return new AlarmTable(alarms);
     }
 
     /** Returns the active alarms and the unacknowledged ones that have returned to normal, ordered by code and station. */
     public List<Alarm> getListedAlarms() {
-        return alarms.getValues();
+        return List.copyOf(alarms.values());
     }
 
     /** Returns the active alarms, ordered by code and station. */
     public List<Alarm> getAlarms() {
-        return alarms.getValues().stream()
+        return alarms.values().stream()
                 .filter(alarm -> alarm.state() == Alarm.State.ACTIVE)
                 .toList();
     }
 
     /** Returns null unless the alarm is active. */
     public @Nullable Alarm findAlarm(AlarmCode code, String station) {
-        Alarm alarm = alarms.findValue(new Key(code, station));
+        Alarm alarm = alarms.get(new Key(code, station));
         return alarm != null && alarm.state() == Alarm.State.ACTIVE ? alarm : null;
     }
 
@@ -63,7 +65,7 @@ public final class AlarmTable {
         AlarmTransitions transitions = new AlarmTransitions(model, transaction, idSupplier);
         Map<String, Alarm> changedById = new LinkedHashMap<>();
         for (AlarmChange change : transaction.getAlarmChanges()) {
-            Alarm next = transitions.applyChange(alarms.findValue(new Key(change.code(), change.station())), change);
+            Alarm next = transitions.applyChange(alarms.get(new Key(change.code(), change.station())), change);
             if (next != null) {
                 storeAlarm(next);
                 changedById.put(next.id(), next);
@@ -88,6 +90,7 @@ public final class AlarmTable {
     }
 
     private void storeAlarm(Alarm alarm) {
-        alarms.setValue(new Key(alarm.code(), alarm.station()), alarm.isListed() ? alarm : null);
+        Key key = new Key(alarm.code(), alarm.station());
+        alarms = alarm.isListed() ? alarms.plus(key, alarm) : alarms.minus(key);
     }
 }

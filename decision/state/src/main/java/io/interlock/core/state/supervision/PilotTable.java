@@ -9,10 +9,12 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.table.Transaction;
 import java.util.List;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The counters of each station that is or was in shadow mode. */
 public final class PilotTable {
-    private final CopyOnWriteMap<String, Counters> countersByStation;
+    private PSortedMap<String, Counters> countersByStation;
     private long lastObservedSequence;
 
     /** The stored form. */
@@ -40,21 +42,21 @@ public final class PilotTable {
     }
 
     PilotTable(Snapshot snapshot) {
-        this(new CopyOnWriteMap<>(), snapshot.lastObservedSequence());
+        this(TreePMap.empty(), snapshot.lastObservedSequence());
         snapshot.stations().forEach(this::storeCounters);
     }
 
-    private PilotTable(CopyOnWriteMap<String, Counters> countersByStation, long lastObservedSequence) {
+    private PilotTable(PSortedMap<String, Counters> countersByStation, long lastObservedSequence) {
         this.countersByStation = countersByStation;
         this.lastObservedSequence = lastObservedSequence;
     }
 
     PilotTable copy() {
-        return new PilotTable(countersByStation.copy(), lastObservedSequence);
+        return new PilotTable(countersByStation, lastObservedSequence);
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(countersByStation.getValues(), lastObservedSequence);
+        return new Snapshot(List.copyOf(countersByStation.values()), lastObservedSequence);
     }
 
     /** Returns the sequence number of the last movement whose observation is logged. */
@@ -63,19 +65,19 @@ public final class PilotTable {
     }
 
     public boolean isShadow(String station) {
-        Counters counters = countersByStation.findValue(station);
+        Counters counters = countersByStation.get(station);
         return counters != null && counters.link().shadow();
     }
 
     public boolean hasShadowStations() {
-        return countersByStation.getValues().stream()
+        return countersByStation.values().stream()
                 .anyMatch(counters -> counters.link().shadow());
     }
 
     /** Reports on the stations of {@code links}, which are their current ones. */
     public PilotReport createReport(List<StationLink> links, long logTimeMs) {
         return PilotReport.sumRows(links.stream()
-                .filter(link -> countersByStation.findValue(link.station()) != null)
+                .filter(link -> countersByStation.get(link.station()) != null)
                 .map(link -> {
                     Counters counters = getCounters(link.station());
                     LinkTimes times = counters.link().addSample(true, link, logTimeMs);
@@ -138,13 +140,13 @@ public final class PilotTable {
     }
 
     private Counters getCounters(String station) {
-        Counters counters = countersByStation.findValue(station);
+        Counters counters = countersByStation.get(station);
         return counters != null
                 ? counters
                 : new Counters(station, 0, Tally.ZERO, Tally.ZERO, new LinkTimes(false, false, 0, 0, 0, 0));
     }
 
     private void storeCounters(Counters counters) {
-        countersByStation.setValue(counters.station(), counters);
+        countersByStation = countersByStation.plus(counters.station(), counters);
     }
 }

@@ -1,51 +1,43 @@
 package io.interlock.core.state.supervision;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
-/** The {@link PointHistory} of each point. Copies share its pages until they change, so a copy costs microseconds. */
+/** The {@link PointHistory} of each point. */
 final class PointHistoryTable {
-    private static final int PAGE_SIZE = 256;
-    private static final @Nullable PointHistory[] EMPTY_PAGE = new PointHistory[PAGE_SIZE];
-
     private final GridModel model;
-    private final List<@Nullable PointHistory[]> pages;
-    private final BitSet ownedPages = new BitSet();
+    private final PagedObjectArray<PointHistory> histories;
 
     /** Every point of {@code histories} must be in {@code model}. */
     static PointHistoryTable loadTable(GridModel model, List<PointHistory> histories) {
-        PointHistoryTable table = new PointHistoryTable(model, new ArrayList<>());
-        while (table.pages.size() * PAGE_SIZE < model.getPoints().size()) {
-            table.pages.add(EMPTY_PAGE);
-        }
+        PointHistoryTable table = new PointHistoryTable(
+                model, new PagedObjectArray<>(model.getPoints().size()));
         histories.forEach(history -> table.setHistory(model.getPoints().requireIndex(history.point()), history));
         return table;
     }
 
-    private PointHistoryTable(GridModel model, List<@Nullable PointHistory[]> pages) {
+    private PointHistoryTable(GridModel model, PagedObjectArray<PointHistory> histories) {
         this.model = model;
-        this.pages = pages;
+        this.histories = histories;
     }
 
     PointHistoryTable copy() {
-        ownedPages.clear();
-        return new PointHistoryTable(model, new ArrayList<>(pages));
+        return new PointHistoryTable(model, histories.copy());
     }
 
     /** Returns this table for the model of {@code next}, without the points that the update removed, whose last movements it archives. */
     PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration, Transaction transaction) {
         PointHistoryTable table = loadTable(next.grid().getModel(), List.of());
         for (int point = 0; point < model.getPoints().size(); point++) {
-            PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
+            PointHistory history = histories.get(point);
             int nextPoint = migration.getNextPoint(point);
             if (history == null || !isStored(history)) {
                 continue;
@@ -69,35 +61,25 @@ final class PointHistoryTable {
     }
 
     List<PointHistory> getHistories() {
-        List<PointHistory> histories = new ArrayList<>();
-        for (@Nullable PointHistory[] page : pages) {
-            for (PointHistory history : page) {
-                if (history != null && isStored(history)) {
-                    histories.add(history);
-                }
-            }
-        }
-        return histories;
+        List<PointHistory> stored = new ArrayList<>();
+        histories.forEachNonBlank(point -> stored.add(getHistory(point)));
+        stored.removeIf(history -> !isStored(history));
+        return stored;
     }
 
     boolean hasHistory(int point) {
-        return pages.get(point / PAGE_SIZE)[point % PAGE_SIZE] != null;
+        return histories.get(point) != null;
     }
 
     PointHistory getHistory(int point) {
-        PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
+        PointHistory history = histories.get(point);
         return history != null
                 ? history
                 : new PointHistory(model.getPoints().getId(point), null, null, null, 0, 0, 0, null, null);
     }
 
     void setHistory(int point, PointHistory history) {
-        int page = point / PAGE_SIZE;
-        if (!ownedPages.get(page)) {
-            ownedPages.set(page);
-            pages.set(page, pages.get(page).clone());
-        }
-        pages.get(page)[point % PAGE_SIZE] = history;
+        histories.set(point, history);
     }
 
     private static boolean isStored(PointHistory history) {

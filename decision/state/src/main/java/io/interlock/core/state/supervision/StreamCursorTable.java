@@ -11,41 +11,43 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** What the next leader needs to record the movements that gateways report late. It affects no reading. */
 public final class StreamCursorTable {
     /** From this format level on, the leader logs the cursors and ranges. */
     public static final int FORMAT_LEVEL = 4;
 
-    private final CopyOnWriteMap<String, List<MovementCursor>> cursorsByStation;
-    private final CopyOnWriteMap<String, SkippedRange> rangesByStation;
+    private PSortedMap<String, List<MovementCursor>> cursorsByStation;
+    private PSortedMap<String, SkippedRange> rangesByStation;
 
     StreamCursorTable(List<MovementCursor> cursors, List<SkippedRange> ranges) {
-        cursorsByStation = new CopyOnWriteMap<>();
-        rangesByStation = new CopyOnWriteMap<>();
-        cursors.stream().collect(Collectors.groupingBy(MovementCursor::station)).forEach(cursorsByStation::setValue);
-        ranges.forEach(range -> rangesByStation.setValue(range.station(), range));
+        cursorsByStation = TreePMap.from(cursors.stream().collect(Collectors.groupingBy(MovementCursor::station)));
+        rangesByStation = TreePMap.empty();
+
+        ranges.forEach(range -> rangesByStation = rangesByStation.plus(range.station(), range));
     }
 
     StreamCursorTable(StreamCursorTable original) {
-        cursorsByStation = original.cursorsByStation.copy();
-        rangesByStation = original.rangesByStation.copy();
+        cursorsByStation = original.cursorsByStation;
+        rangesByStation = original.rangesByStation;
     }
 
     List<MovementCursor> listCursors() {
-        return cursorsByStation.getValues().stream().flatMap(List::stream).toList();
+        return cursorsByStation.values().stream().flatMap(List::stream).toList();
     }
 
     List<SkippedRange> listRanges() {
-        return rangesByStation.getValues();
+        return List.copyOf(rangesByStation.values());
     }
 
     public List<MovementCursor> getCursors(String station) {
-        return requireNonNullElse(cursorsByStation.findValue(station), List.of());
+        return requireNonNullElse(cursorsByStation.get(station), List.of());
     }
 
     public @Nullable SkippedRange findRange(String station) {
-        return rangesByStation.findValue(station);
+        return rangesByStation.get(station);
     }
 
     public void applyTelemetry(EntryContent.Telemetry telemetry) {
@@ -54,16 +56,18 @@ public final class StreamCursorTable {
             cursors.removeIf(other ->
                     other.device().equals(cursor.device()) && other.gateway().equals(cursor.gateway()));
             cursors.add(cursor);
-            cursorsByStation.setValue(cursor.station(), cursors);
+            cursorsByStation = cursorsByStation.plus(cursor.station(), cursors);
         }
         for (SkippedRange range : telemetry.skippedRanges()) {
-            rangesByStation.setValue(range.station(), range.sequence() < range.endSequence() ? range : null);
+            rangesByStation = range.sequence() < range.endSequence()
+                    ? rangesByStation.plus(range.station(), range)
+                    : rangesByStation.minus(range.station());
         }
     }
 
     /** Removes what refers to a station or device that {@code model} lacks. */
     void retainElements(GridModel model) {
-        for (List<MovementCursor> cursors : cursorsByStation.getValues()) {
+        for (List<MovementCursor> cursors : cursorsByStation.values()) {
             String station = cursors.getFirst().station();
             List<MovementCursor> retained = cursors.stream()
                     .filter(cursor -> {
@@ -72,11 +76,12 @@ public final class StreamCursorTable {
                                 && model.getStations().hasId(model.getPointStation(point), station);
                     })
                     .toList();
-            cursorsByStation.setValue(station, retained.isEmpty() ? null : retained);
+            cursorsByStation =
+                    retained.isEmpty() ? cursorsByStation.minus(station) : cursorsByStation.plus(station, retained);
         }
         for (SkippedRange range : listRanges()) {
             if (model.getStations().findIndex(range.station()) == IdIndex.ABSENT) {
-                rangesByStation.setValue(range.station(), null);
+                rangesByStation = rangesByStation.minus(range.station());
             }
         }
     }

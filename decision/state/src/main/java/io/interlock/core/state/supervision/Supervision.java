@@ -32,6 +32,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The tables of this package. They exist from format level {@link #FORMAT_LEVEL}. */
 public final class Supervision {
@@ -43,16 +45,16 @@ public final class Supervision {
 
     public static final int FORMAT_LEVEL = 2;
 
-    final CopyOnWriteMap<String, AddressEvidence> evidence;
-    final CopyOnWriteMap<String, List<AwaitedCommand>> commands;
+    PSortedMap<String, AddressEvidence> evidence;
+    PSortedMap<String, List<AwaitedCommand>> commands;
     final PilotTable pilot;
     PointHistoryTable points;
     long movementRateLimitMs;
     private final AlarmTable alarms;
     private final StreamCursorTable streamCursors;
-    private final CopyOnWriteMap<String, StationFindings> findings;
-    private final CopyOnWriteMap<String, RelayCursor> relayCursors;
-    private @Nullable Set<String> cachedProxyUsers;
+    private PSortedMap<String, StationFindings> findings;
+    private PSortedMap<String, RelayCursor> relayCursors;
+    private Set<String> proxyUsers;
 
     /** The origin of the last logged report of a relayed command at {@code station}. */
     public record RelayCursor(String station, long runId, long sequence) {}
@@ -88,16 +90,14 @@ public final class Supervision {
         movementRateLimitMs = snapshot.movementRateLimitMs();
         pilot = new PilotTable(snapshot.pilot());
         streamCursors = new StreamCursorTable(snapshot.movementCursors(), snapshot.skippedRanges());
-        evidence = new CopyOnWriteMap<>();
-        commands = new CopyOnWriteMap<>();
-        findings = new CopyOnWriteMap<>();
-        relayCursors = new CopyOnWriteMap<>();
-        snapshot.relayCursors().forEach(cursor -> relayCursors.setValue(cursor.station(), cursor));
-        snapshot.evidence().forEach(value -> evidence.setValue(value.station(), value));
-        snapshot.commands().stream()
-                .collect(Collectors.groupingBy(AwaitedCommand::station))
-                .forEach(commands::setValue);
+        evidence = TreePMap.empty();
+        commands = TreePMap.from(snapshot.commands().stream().collect(Collectors.groupingBy(AwaitedCommand::station)));
+        findings = TreePMap.empty();
+        relayCursors = TreePMap.empty();
+        snapshot.relayCursors().forEach(cursor -> relayCursors = relayCursors.plus(cursor.station(), cursor));
+        snapshot.evidence().forEach(value -> evidence = evidence.plus(value.station(), value));
         storeFindings(snapshot.findings());
+        proxyUsers = collectProxyUsers(evidence);
     }
 
     private Supervision(Supervision original) {
@@ -106,10 +106,11 @@ public final class Supervision {
         movementRateLimitMs = original.movementRateLimitMs;
         pilot = original.pilot.copy();
         streamCursors = new StreamCursorTable(original.streamCursors);
-        evidence = original.evidence.copy();
-        commands = original.commands.copy();
-        findings = original.findings.copy();
-        relayCursors = original.relayCursors.copy();
+        evidence = original.evidence;
+        commands = original.commands;
+        findings = original.findings;
+        relayCursors = original.relayCursors;
+        proxyUsers = original.proxyUsers;
     }
 
     public Supervision copy() {
@@ -121,11 +122,11 @@ public final class Supervision {
                 alarms.getListedAlarms(),
                 points.getHistories(),
                 movementRateLimitMs,
-                evidence.getValues(),
-                commands.getValues().stream().flatMap(List::stream).toList(),
-                findings.getValues(),
+                List.copyOf(evidence.values()),
+                commands.values().stream().flatMap(List::stream).toList(),
+                List.copyOf(findings.values()),
                 pilot.createSnapshot(),
-                relayCursors.getValues(),
+                List.copyOf(relayCursors.values()),
                 streamCursors.listCursors(),
                 streamCursors.listRanges());
     }
@@ -174,17 +175,17 @@ public final class Supervision {
     }
 
     public StationFindings getFindings(String station) {
-        return requireNonNullElse(findings.findValue(station), StationFindings.ofGateways(station, List.of()));
+        return requireNonNullElse(findings.get(station), StationFindings.ofGateways(station, List.of()));
     }
 
     public AddressEvidence getEvidence(String station) {
         return requireNonNullElse(
-                evidence.findValue(station), new AddressEvidence(station, Map.of(), Map.of(), List.of(), List.of()));
+                evidence.get(station), new AddressEvidence(station, Map.of(), Map.of(), List.of(), List.of()));
     }
 
     /** Returns the stations for which {@code gateway} has declared a setup. */
     public List<String> listDeclaredStations(String gateway) {
-        return evidence.getValues().stream()
+        return evidence.values().stream()
                 .filter(value -> value.setups().containsKey(gateway))
                 .map(AddressEvidence::station)
                 .toList();
@@ -192,13 +193,14 @@ public final class Supervision {
 
     /** Returns whether a gateway uses the account {@code name} for a SCADA proxy. */
     public boolean isProxyUser(String name) {
-        if (cachedProxyUsers == null) {
-            cachedProxyUsers = evidence.getValues().stream()
-                    .flatMap(value -> value.setups().values().stream())
-                    .flatMap(setup -> Stream.ofNullable(setup.proxyUser()))
-                    .collect(Collectors.toSet());
-        }
-        return cachedProxyUsers.contains(name);
+        return proxyUsers.contains(name);
+    }
+
+    private static Set<String> collectProxyUsers(Map<String, AddressEvidence> evidence) {
+        return evidence.values().stream()
+                .flatMap(value -> value.setups().values().stream())
+                .flatMap(setup -> Stream.ofNullable(setup.proxyUser()))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** {@code station} must be in the model. */
@@ -216,12 +218,16 @@ public final class Supervision {
     }
 
     public List<AwaitedCommand> getAwaitedCommands(String station, long logTimeMs) {
-        List<AwaitedCommand> stored = commands.findValue(station);
+        List<AwaitedCommand> stored = commands.get(station);
         return stored == null
                 ? List.of()
                 : stored.stream()
                         .filter(command -> logTimeMs <= command.deadlineMs() + command.extensionMs())
                         .toList();
+    }
+
+    void setAwaitedCommands(String station, List<AwaitedCommand> awaited) {
+        commands = awaited.isEmpty() ? commands.minus(station) : commands.plus(station, List.copyOf(awaited));
     }
 
     public void applyFindings(EntryContent.Findings content, NetworkTables tables, Transaction transaction) {
@@ -236,17 +242,17 @@ public final class Supervision {
         List<String> deadHolds = reachesSource ? List.of() : List.of(hold.id());
         List<String> deadSourceSubjects = reachesSource ? List.of(hold.id()) : List.of();
         hold.stations()
-                .forEach(station -> findings.setValue(
-                        station, getFindings(station).withAddedBaselines(deadHolds, deadSourceSubjects)));
+                .forEach(station -> findings =
+                        findings.plus(station, getFindings(station).withAddedBaselines(deadHolds, deadSourceSubjects)));
     }
 
     private void storeFindings(List<StationFindings> changed) {
-        changed.forEach(value -> findings.setValue(value.station(), value));
+        changed.forEach(value -> findings = findings.plus(value.station(), value));
     }
 
     /** Returns the evidence of the stations that have unconfirmed events. */
     public List<AddressEvidence> listUnconfirmedEvidence() {
-        return evidence.getValues().stream()
+        return evidence.values().stream()
                 .filter(value -> !value.unconfirmedEvents().isEmpty())
                 .toList();
     }
@@ -254,17 +260,18 @@ public final class Supervision {
     public void storeUnconfirmedEvents(EntryContent.UnconfirmedEvents content) {
         content.eventsByStation()
                 .forEach((station, events) ->
-                        evidence.setValue(station, getEvidence(station).withUnconfirmedEvents(events)));
+                        evidence = evidence.plus(station, getEvidence(station).withUnconfirmedEvents(events)));
     }
 
     public void applySetups(EntryContent.Setups content, NetworkTables tables, Transaction transaction) {
-        cachedProxyUsers = null;
+
         for (StationSetup setup : content.setups()) {
             replaceEvidence(getEvidence(setup.station()).withSetup(content.gateway(), setup), tables, transaction);
         }
         for (String station : content.removedStations()) {
             replaceEvidence(getEvidence(station).withSetup(content.gateway(), null), tables, transaction);
         }
+        proxyUsers = collectProxyUsers(evidence);
         // A command that was sent to the previous addresses proves nothing about the new ones.
         AddressMonitor addresses = new AddressMonitor(this, tables, transaction);
         content.setups().forEach(setup -> addresses.preventVerification(setup.station(), null));
@@ -272,7 +279,7 @@ public final class Supervision {
 
     /** Returns whether {@code command} repeats a report that is already logged. */
     public boolean isRelayLogged(RelayedCommand command) {
-        RelayCursor cursor = relayCursors.findValue(command.station());
+        RelayCursor cursor = relayCursors.get(command.station());
         RelayedCommand.Origin origin = command.origin();
         return cursor != null
                 && origin != null
@@ -283,7 +290,7 @@ public final class Supervision {
     public void applyRelay(RelayedCommand command, NetworkTables tables, Transaction transaction) {
         RelayedCommand.Origin origin = command.origin();
         if (origin != null) {
-            relayCursors.setValue(
+            relayCursors = relayCursors.plus(
                     command.station(), new RelayCursor(command.station(), origin.runId(), origin.sequence()));
         }
         new AddressMonitor(this, tables, transaction).trackRelay(command);
@@ -330,10 +337,10 @@ public final class Supervision {
         if (isModelChanged) {
             migratePoints(tables, transaction);
             VerificationMigration.endMovedVerifications(this, tables, transaction);
-            commands.getValues().stream()
+            commands.values().stream()
                     .flatMap(List::stream)
                     .filter(command -> model.getPoints().findIndex(command.device()) == IdIndex.ABSENT)
-                    .forEach(command -> commands.setValue(command.station(), null));
+                    .forEach(command -> commands = commands.minus(command.station()));
         }
         if (!transaction.getEvents().isEmpty()
                 || !transaction.getReportedChanges().isEmpty()) {
@@ -346,11 +353,11 @@ public final class Supervision {
         if (isModelChanged) {
             alarms.retainStations(model, transaction);
             if (transaction.getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL) {
-                findings.getValues().stream()
+                findings.values().stream()
                         .map(StationFindings::station)
                         .filter(station -> !station.equals(Alarm.NO_STATION)
                                 && model.getStations().findIndex(station) == IdIndex.ABSENT)
-                        .forEach(station -> findings.setValue(station, null));
+                        .forEach(station -> findings = findings.minus(station));
             }
         }
     }
@@ -362,7 +369,7 @@ public final class Supervision {
         if (next.equals(previous)) {
             return;
         }
-        evidence.setValue(station, next);
+        evidence = evidence.plus(station, next);
         List<String> released = previous.suspicions().stream()
                 .map(AddressEvidence.Suspicion::point)
                 .filter(point -> !next.isSuspected(point))
@@ -395,7 +402,7 @@ public final class Supervision {
 
     private void samplePilotLink(String station, NetworkTables tables, Transaction transaction) {
         int index = tables.grid().getModel().getStations().findIndex(station);
-        if (index != IdIndex.ABSENT && evidence.findValue(station) != null) {
+        if (index != IdIndex.ABSENT && evidence.get(station) != null) {
             long logTimeMs = transaction.getLogTimeMs();
             pilot.sampleLink(
                     tables.stations().getLink(index, logTimeMs),

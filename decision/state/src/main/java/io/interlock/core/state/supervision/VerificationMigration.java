@@ -21,7 +21,7 @@ final class VerificationMigration {
             int previousPoint = point == IdIndex.ABSENT ? IdIndex.ABSENT : migration.getPreviousPoint(point);
             return previousPoint == IdIndex.ABSENT || !migration.isSameEquipment(previousPoint);
         };
-        for (AddressEvidence evidence : supervision.evidence.getValues()) {
+        for (AddressEvidence evidence : supervision.evidence.values()) {
             String station = evidence.station();
             supervision.replaceEvidence(evidence.withoutAttestations(isMoved), next, transaction);
             if (supervision.getAwaitedCommands(station, transaction.getLogTimeMs()).stream()

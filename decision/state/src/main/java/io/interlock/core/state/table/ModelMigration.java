@@ -5,6 +5,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyVersion;
 import io.interlock.core.state.table.EquipmentIndex.Equipment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -30,7 +31,7 @@ public final class ModelMigration {
     private final int[] unmovedPoints;
     private final Int2ObjectMap<Equipment> lostEquipmentByPoint = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Equipment> lostEquipmentBySection = new Int2ObjectOpenHashMap<>();
-    private final TopologyState initialTopology;
+    private final TopologyVersion initialTopology;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
         previousModelHash = previous.getEncoded().hash();
@@ -41,7 +42,7 @@ public final class ModelMigration {
         nextPoints =
                 invertMapping(previousPoints, previous.getGrid().getPoints().size());
         nextSections = invertMapping(previousSections, previous.getGrid().getSectionCount());
-        initialTopology = createNormalTopology(next.getGrid());
+        initialTopology = createNormalTopology(next.getGrid()).publishVersion();
         EquipmentIndex equipment = previous.getEquipment();
         for (int section = 0; section < nextSections.length; section++) {
             sectionsWithOtherBranches.set(section, !equipment.hasEqualBranches(section, next.getEquipment()));
@@ -137,7 +138,7 @@ public final class ModelMigration {
 
     /** Returns a topology of the next model. The caller must set the reading of every point. */
     TopologyState createTopology() {
-        return initialTopology.copy();
+        return new TopologyState(initialTopology);
     }
 
     /** Setting a reading is cheapest if it does not change, and most switches are in their normal position. */

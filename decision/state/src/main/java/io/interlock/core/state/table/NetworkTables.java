@@ -90,8 +90,17 @@ public record NetworkTables(
                 grid.getTopology().getRecentTrips().listTrips());
     }
 
-    public NetworkTables copy() {
-        VersionedTopology gridCopy = grid.copy();
+    /** Returns an immutable copy in constant time, which supports only {@link #openVersion}. */
+    public NetworkTables publishVersion() {
+        return copyOnto(grid.publishVersion());
+    }
+
+    /** Returns a usable copy of this published version. The caller must no longer use {@code previous}. */
+    public NetworkTables openVersion(@Nullable NetworkTables previous) {
+        return copyOnto(grid.openVersion(previous == null ? null : previous.grid));
+    }
+
+    private NetworkTables copyOnto(VersionedTopology gridCopy) {
         return new NetworkTables(
                 gridCopy, stations.copy(gridCopy), permits.copy(gridCopy), tags.copy(gridCopy), outages.copy());
     }

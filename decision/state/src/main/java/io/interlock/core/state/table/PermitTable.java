@@ -1,6 +1,7 @@
 package io.interlock.core.state.table;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
@@ -11,11 +12,11 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.log.PermitRecord;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -40,20 +41,24 @@ public final class PermitTable {
     private final TimedTable<TrackedPermit> permits;
     private final Quota quota;
     /** For each station, the device of each dispatched command. A stored list is never modified. */
-    private final Int2ObjectOpenHashMap<IntList> devicesInField;
+    private final PagedObjectArray<IntList> devicesInField;
 
     /** Empty between entries, so neither a copy nor a snapshot has it. */
     private final List<String> devicesOfEndedCommands = new ArrayList<>();
 
     PermitTable(VersionedTopology grid) {
-        this(grid, createTimedTable(grid.getModel()), new Quota(LIMITS), new Int2ObjectOpenHashMap<>());
+        this(
+                grid,
+                createTimedTable(grid.getModel()),
+                new Quota(LIMITS),
+                new PagedObjectArray<>(grid.getModel().getStations().size()));
     }
 
     private PermitTable(
             VersionedTopology grid,
             TimedTable<TrackedPermit> permits,
             Quota quota,
-            Int2ObjectOpenHashMap<IntList> devicesInField) {
+            PagedObjectArray<IntList> devicesInField) {
         this.grid = grid;
         this.model = grid.getModel();
         this.permits = permits;
@@ -83,7 +88,7 @@ public final class PermitTable {
     }
 
     PermitTable copy(VersionedTopology gridCopy) {
-        return new PermitTable(gridCopy, permits.copy(), quota.copy(), devicesInField.clone());
+        return new PermitTable(gridCopy, permits.copy(), quota.copy(), devicesInField.copy());
     }
 
     /** Returns this table for another model, and voids each ISSUED permit with an affected section that differs. */
@@ -146,8 +151,9 @@ public final class PermitTable {
 
     /** Returns the permits that {@link TrackedPermit#isInField count as dispatched}, oldest first. */
     public List<TrackedPermit> getPermitsInField() {
-        return devicesInField.values().stream()
-                .flatMapToInt(IntList::intStream)
+        IntList devices = new IntArrayList();
+        devicesInField.forEachNonBlank(station -> devices.addAll(getDevicesInField(station)));
+        return devices.intStream()
                 .distinct()
                 .mapToObj(this::getPermitsInField)
                 .flatMap(List::stream)
@@ -167,7 +173,7 @@ public final class PermitTable {
     }
 
     public IntList getDevicesInField(int station) {
-        return devicesInField.getOrDefault(station, IntList.of());
+        return requireNonNullElse(devicesInField.get(station), IntList.of());
     }
 
     public Command getCommand(Permit permit) {
@@ -405,7 +411,7 @@ public final class PermitTable {
                 // The order determines that of events, and a snapshot does not store the order of dispatch.
                 devices.sort(null);
             }
-            devicesInField.compute(station, (key, previousDevices) -> devices.isEmpty() ? null : devices);
+            devicesInField.set(station, devices.isEmpty() ? null : devices);
         }
         if (previous != null) {
             quota.removeElement(permit.holder(), estimateBytes(previous));

@@ -7,17 +7,16 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.OrderedPMap;
 
 /** What decisions on the commands of SCADA proxies need: their ISSUED permits, and each device's recent dispatch. */
 public final class ProxyTable {
     private static final long REPEAT_WINDOW_MS = 30_000;
     private static final long OPENING_REPEAT_WINDOW_MS = 10_000;
 
-    private final Map<String, Selection> selectionsByPermit = new LinkedHashMap<>();
+    private OrderedPMap<String, Selection> selectionsByPermit = OrderedPMap.empty();
     private TimedTable<RecentDispatch> dispatches =
             new TimedTable<>(RecentDispatch::device, RecentDispatch::expiresAtLogTimeMs);
 
@@ -28,13 +27,14 @@ public final class ProxyTable {
     public record RecentDispatch(String device, Action action, String permitId, long expiresAtLogTimeMs) {}
 
     public ProxyTable(List<Selection> selections, List<RecentDispatch> recentDispatches) {
-        selections.forEach(
-                selection -> selectionsByPermit.put(selection.permit().id(), selection));
+        selections.forEach(selection ->
+                selectionsByPermit = selectionsByPermit.plus(selection.permit().id(), selection));
         recentDispatches.forEach(dispatches::putValue);
     }
 
     public ProxyTable copy() {
-        ProxyTable copy = new ProxyTable(getSelections(), List.of());
+        ProxyTable copy = new ProxyTable(List.of(), List.of());
+        copy.selectionsByPermit = selectionsByPermit;
         copy.dispatches = dispatches.copy();
         return copy;
     }
@@ -66,7 +66,7 @@ public final class ProxyTable {
             if (event.resource() instanceof Decision decision && decision.permit() != null) {
                 addPermit(decision.permit(), request, model, transaction.getLogTimeMs());
             } else if (event.resource() instanceof Permit permit && permit.state() != PermitState.ISSUED) {
-                selectionsByPermit.remove(permit.id());
+                selectionsByPermit = selectionsByPermit.minus(permit.id());
                 RecentDispatch dispatch = dispatches.findValue(permit.device());
                 if (permit.state() == PermitState.FAILED
                         && dispatch != null
@@ -86,7 +86,8 @@ public final class ProxyTable {
             dispatches.putValue(
                     new RecentDispatch(permit.device(), permit.action(), permit.id(), logTimeMs + windowMs));
         } else if (request instanceof Request.ProxyCommand select) {
-            selectionsByPermit.put(permit.id(), new Selection(permit, select.requestId(), select.stationEpoch()));
+            selectionsByPermit = selectionsByPermit.plus(
+                    permit.id(), new Selection(permit, select.requestId(), select.stationEpoch()));
         }
     }
 }

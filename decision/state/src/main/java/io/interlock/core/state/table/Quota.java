@@ -1,8 +1,8 @@
 package io.interlock.core.state.table;
 
 import io.interlock.core.api.RejectedException;
-import java.util.HashMap;
-import java.util.Map;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /**
  * Counts the elements of one table and their size, for each user and in total. All users together get
@@ -14,7 +14,7 @@ public final class Quota {
     public static final int RESERVED_COUNT = 10;
 
     private final Limits limits;
-    private final Map<String, Usage> usageByUser = new HashMap<>();
+    private PMap<String, Usage> usageByUser = HashTreePMap.empty();
     private Usage totalUsage = Usage.NONE;
 
     /** The limits of one user. {@code elements} is the plural noun for error messages. */
@@ -34,7 +34,7 @@ public final class Quota {
 
     public Quota copy() {
         Quota copy = new Quota(limits);
-        copy.usageByUser.putAll(usageByUser);
+        copy.usageByUser = usageByUser;
         copy.totalUsage = totalUsage;
         return copy;
     }
@@ -70,6 +70,7 @@ public final class Quota {
 
     private void changeUsage(String user, Usage change) {
         totalUsage = totalUsage.add(change);
-        usageByUser.merge(user, change, (usage, added) -> usage.count() + added.count() == 0 ? null : usage.add(added));
+        Usage usage = usageByUser.getOrDefault(user, Usage.NONE).add(change);
+        usageByUser = usage.count() == 0 ? usageByUser.minus(user) : usageByUser.plus(user, usage);
     }
 }

@@ -4,10 +4,13 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
+import io.interlock.core.kernel.storage.PagedByteArray;
+import io.interlock.core.kernel.storage.PagedIntSet;
+import io.interlock.core.kernel.storage.PagedLongArray;
+import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -33,12 +36,12 @@ public final class StationTable {
     private final VersionedTopology grid;
     private final GridModel model;
     private final StreamArray streams;
-    private final Status[] statuses;
-    private final byte[] reportedCodes;
+    private final PagedObjectArray<Status> statuses;
+    private final PagedByteArray reportedCodes;
     /** For each station, the log time at which it turns stale, or {@link TimedTable#NEVER} unless it is fresh. */
-    private final long[] staleTimesMs;
+    private final PagedLongArray staleTimesMs;
 
-    private final BitSet stationsWithPendingDevices;
+    private final PagedIntSet stationsWithPendingDevices;
 
     /** A lower bound on the time at which the next station turns stale, so that a scan is rare. */
     private long nextStaleMs = Long.MIN_VALUE;
@@ -47,22 +50,23 @@ public final class StationTable {
         grid = gridCopy;
         model = original.model;
         streams = new StreamArray(original.streams);
-        statuses = original.statuses.clone();
-        reportedCodes = original.reportedCodes.clone();
-        staleTimesMs = original.staleTimesMs.clone();
-        stationsWithPendingDevices = (BitSet) original.stationsWithPendingDevices.clone();
+        statuses = original.statuses.copy();
+        reportedCodes = original.reportedCodes.copy();
+        staleTimesMs = original.staleTimesMs.copy();
+        stationsWithPendingDevices = original.stationsWithPendingDevices.copy();
+        nextStaleMs = original.nextStaleMs;
     }
 
-    private StationTable(VersionedTopology grid, StreamArray streams, Status[] statuses, byte[] reportedCodes) {
+    private StationTable(VersionedTopology grid, List<StationStream> streams, byte[] reportedCodes, long logTimeMs) {
         this.grid = grid;
         this.model = grid.getModel();
-        this.streams = streams;
-        this.statuses = statuses;
-        this.reportedCodes = reportedCodes;
-        staleTimesMs = new long[streams.size()];
-        stationsWithPendingDevices = new BitSet();
+        this.streams = new StreamArray(streams);
+        this.reportedCodes = PagedByteArray.copyOf(reportedCodes);
+        statuses = new PagedObjectArray<>(streams.size());
+        staleTimesMs = new PagedLongArray(streams.size());
+        stationsWithPendingDevices = new PagedIntSet(streams.size());
         for (int station = 0; station < streams.size(); station++) {
-            indexStream(station, streams.getStream(station));
+            indexStream(station, streams.get(station), streams.get(station).getStatus(logTimeMs));
         }
     }
 
@@ -78,9 +82,7 @@ public final class StationTable {
     /** Creates a table, and writes its effective readings to {@code grid} without changing section versions. */
     static StationTable loadTable(
             VersionedTopology grid, List<StationStream> streams, byte[] reportedCodes, long logTimeMs) {
-        Status[] statuses =
-                streams.stream().map(stream -> stream.getStatus(logTimeMs)).toArray(Status[]::new);
-        StationTable table = new StationTable(grid, new StreamArray(streams), statuses, reportedCodes);
+        StationTable table = new StationTable(grid, streams, reportedCodes, logTimeMs);
         for (int point = 0; point < reportedCodes.length; point++) {
             Reading reading = table.computeEffectiveReading(point);
             if (reading != grid.getTopology().getReading(point)) {
@@ -107,7 +109,7 @@ public final class StationTable {
             for (int point : nextModel.getStationPoints(station)) {
                 int previousPoint = migration.getPreviousPoint(point);
                 if (previousPoint != IdIndex.ABSENT) {
-                    nextCodes[point] = reportedCodes[previousPoint];
+                    nextCodes[point] = reportedCodes.get(previousPoint);
                 } else if (stream.coverage() == StationStream.Coverage.COMPLETE) {
                     stream = stream.withCoverage(StationStream.Coverage.PARTIAL);
                 }
@@ -132,7 +134,9 @@ public final class StationTable {
 
     /** Returns the devices that stations are moving without an outstanding permit. */
     public List<String> listPendingDevices() {
-        return stationsWithPendingDevices.stream()
+        return stationsWithPendingDevices
+                .listElements()
+                .intStream()
                 .mapToObj(streams::getPendingDevices)
                 .flatMap(List::stream)
                 .toList();
@@ -143,7 +147,7 @@ public final class StationTable {
         Long ageMs = stream.watermark() == null ? null : stream.getAgeMs(logTimeMs);
         return new StationLink(
                 model.getStations().getId(station),
-                statuses[station],
+                getStatus(station),
                 ageMs,
                 stream.gateways(),
                 stream.pendingDevices(),
@@ -152,12 +156,12 @@ public final class StationTable {
     }
 
     byte[] getReportedCodes() {
-        return reportedCodes;
+        return reportedCodes.toArray();
     }
 
     /** Returns the last value that the station reported, however old it is. */
     public Reading getReported(int point) {
-        return STORED_READINGS.get(reportedCodes[point]);
+        return STORED_READINGS.get(reportedCodes.get(point));
     }
 
     void setReported(int point, Reading reading, Transaction transaction) {
@@ -165,24 +169,23 @@ public final class StationTable {
             transaction.addReportedChange(new ReportedChange(
                     point, getReported(point), reading, streams.findWatermark(model.getPointStation(point))));
         }
-        reportedCodes[point] = (byte) STORED_READINGS.indexOf(reading);
+        reportedCodes.set(point, (byte) STORED_READINGS.indexOf(reading));
         grid.updateReading(point, computeEffectiveReading(point), transaction);
         grid.getTopology().getRetainedReadings().recordReport(point, reading);
     }
 
     void setStream(int station, StationStream stream, Transaction transaction) {
         Status status = stream.getStatus(transaction.getLogTimeMs());
-        boolean affectsReadings = status != statuses[station]
+        boolean affectsReadings = status != getStatus(station)
                 || !Objects.equals(stream.pendingDevices(), streams.getPendingDevices(station));
         boolean affectsLink = affectsReadings || !streams.hasSameLinks(station, stream);
         streams.setStream(station, stream);
-        statuses[station] = status;
-        indexStream(station, stream);
+        indexStream(station, stream, status);
         if (affectsReadings) {
             model.getStationPoints(station)
                     .forEach(point -> grid.updateReading(point, computeEffectiveReading(station, point), transaction));
         }
-        if (stationsWithPendingDevices.get(station)) {
+        if (stationsWithPendingDevices.contains(station)) {
             for (String device : stream.pendingDevices()) {
                 grid.getTopology()
                         .getRetainedReadings()
@@ -197,8 +200,8 @@ public final class StationTable {
     boolean isTimerDue(long logTimeMs) {
         if (logTimeMs >= nextStaleMs) {
             nextStaleMs = TimedTable.NEVER;
-            for (long staleTimeMs : staleTimesMs) {
-                nextStaleMs = Math.min(nextStaleMs, staleTimeMs);
+            for (int station = 0; station < streams.size(); station++) {
+                nextStaleMs = Math.min(nextStaleMs, staleTimesMs.get(station));
             }
         }
         return logTimeMs >= nextStaleMs;
@@ -207,7 +210,7 @@ public final class StationTable {
     void fireTimers(Transaction transaction) {
         if (isTimerDue(transaction.getLogTimeMs())) {
             for (int station = 0; station < streams.size(); station++) {
-                if (staleTimesMs[station] <= transaction.getLogTimeMs()) {
+                if (staleTimesMs.get(station) <= transaction.getLogTimeMs()) {
                     setStream(station, streams.getStream(station), transaction);
                 }
             }
@@ -242,7 +245,7 @@ public final class StationTable {
         if (transaction.getFormatLevel() < SENSOR_INVALIDATION_LEVEL) {
             return;
         }
-        for (int point = 0; point < reportedCodes.length; point++) {
+        for (int point = 0; point < model.getPoints().size(); point++) {
             if (!model.isSwitch(point)) {
                 setReported(point, Reading.NEVER_REPORTED, transaction);
                 int station = model.getPointStation(point);
@@ -261,9 +264,14 @@ public final class StationTable {
         }
     }
 
-    private void indexStream(int station, StationStream stream) {
-        staleTimesMs[station] = statuses[station] == Status.FRESH ? stream.getStaleTimeMs() : TimedTable.NEVER;
-        nextStaleMs = Math.min(nextStaleMs, staleTimesMs[station]);
+    private Status getStatus(int station) {
+        return Objects.requireNonNull(statuses.get(station));
+    }
+
+    private void indexStream(int station, StationStream stream, Status status) {
+        statuses.set(station, status);
+        staleTimesMs.set(station, status == Status.FRESH ? stream.getStaleTimeMs() : TimedTable.NEVER);
+        nextStaleMs = Math.min(nextStaleMs, staleTimesMs.get(station));
         stationsWithPendingDevices.set(station, !stream.pendingDevices().isEmpty());
     }
 
@@ -272,13 +280,13 @@ public final class StationTable {
     }
 
     private Reading computeEffectiveReading(int station, int point) {
-        return switch (statuses[station]) {
+        return switch (getStatus(station)) {
             case NEVER_REPORTED -> Reading.NEVER_REPORTED;
             case UNREACHABLE -> Reading.UNREACHABLE;
             case STALE -> Reading.STALE;
             case FRESH -> {
                 Reading reported = getReported(point);
-                boolean isPending = stationsWithPendingDevices.get(station)
+                boolean isPending = stationsWithPendingDevices.contains(station)
                         && streams.getPendingDevices(station)
                                 .contains(model.getPoints().getId(point));
                 yield isPending && !reported.isUnknown() ? Reading.COMMAND_PENDING : reported;

@@ -1,9 +1,11 @@
 package io.interlock.core.state.table;
 
 import io.interlock.core.api.telemetry.StationReport.Watermark;
+import io.interlock.core.kernel.storage.PagedByteArray;
+import io.interlock.core.kernel.storage.PagedLongArray;
+import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.state.table.StationStream.Coverage;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link StationStream} of each station. The fields that change with every report are stored as numbers. As objects, those
- * of all stations would survive each young collection, in each copy of the state.
+ * of all stations would survive each young collection.
  */
 final class StreamArray {
     private static final int SEQUENCE = 0;
@@ -26,12 +28,17 @@ final class StreamArray {
     private static final int FIELD_COUNT = 8;
     private static final int SHARED_TEMPLATE_COUNT = 256;
 
-    private final Template[] templates;
-    private final long[] numbers;
+    private final int stationCount;
+    private final PagedObjectArray<Template> templates;
+    private final PagedLongArray numbers;
+
     /** Has the bit {@code 1 << field} for each optional field that is present. {@link #TERM} stands for the watermark. */
-    private final int[] presentFields;
-    /** A direct-mapped cache, through which stations share equal templates. Those then stay in the processor's cache. */
-    private final @Nullable Template[] sharedTemplates = new Template[SHARED_TEMPLATE_COUNT];
+    private final PagedByteArray presentFields;
+    /**
+     * A direct-mapped cache, through which stations share equal templates. Those then stay in the processor's cache. All
+     * copies use it without a lock, because a template is immutable.
+     */
+    private final @Nullable Template[] sharedTemplates;
 
     /** The fields that rarely change, and that most stations have in common. */
     private record Template(
@@ -53,38 +60,43 @@ final class StreamArray {
     }
 
     StreamArray(List<StationStream> streams) {
-        templates = new Template[streams.size()];
-        numbers = new long[FIELD_COUNT * templates.length];
-        presentFields = new int[templates.length];
-        Arrays.fill(templates, Template.of(StationStream.INITIAL));
-        for (int station = 0; station < templates.length; station++) {
+        stationCount = streams.size();
+        templates = new PagedObjectArray<>(stationCount);
+        numbers = new PagedLongArray(FIELD_COUNT * stationCount);
+        presentFields = new PagedByteArray(stationCount);
+        sharedTemplates = new Template[SHARED_TEMPLATE_COUNT];
+        Template initial = Template.of(StationStream.INITIAL);
+        for (int station = 0; station < stationCount; station++) {
+            templates.set(station, initial);
             setStream(station, streams.get(station));
         }
     }
 
     StreamArray(StreamArray original) {
-        templates = original.templates.clone();
-        numbers = original.numbers.clone();
-        presentFields = original.presentFields.clone();
+        stationCount = original.stationCount;
+        templates = original.templates.copy();
+        numbers = original.numbers.copy();
+        presentFields = original.presentFields.copy();
+        sharedTemplates = original.sharedTemplates;
     }
 
     int size() {
-        return templates.length;
+        return stationCount;
     }
 
     StationStream getStream(int station) {
-        Template template = templates[station];
+        Template template = getTemplate(station);
         int offset = FIELD_COUNT * station;
         return new StationStream(
                 template.coverage(),
-                numbers[offset + EPOCH],
-                numbers[offset + SEQUENCE],
-                numbers[offset + LAST_DATA_MS],
+                numbers.get(offset + EPOCH),
+                numbers.get(offset + SEQUENCE),
+                numbers.get(offset + LAST_DATA_MS),
                 findWatermark(station),
                 template.gateways(),
                 template.pendingDevices(),
                 template.activeGateway(),
-                hasField(station, CLOCK_ERROR_MS) ? numbers[offset + CLOCK_ERROR_MS] : null,
+                hasField(station, CLOCK_ERROR_MS) ? numbers.get(offset + CLOCK_ERROR_MS) : null,
                 template.maxCommandDelayMs(),
                 template.problems());
     }
@@ -94,56 +106,56 @@ final class StreamArray {
         int offset = FIELD_COUNT * station;
         return hasField(station, TERM)
                 ? new Watermark(
-                        numbers[offset + TERM],
-                        numbers[offset + LOG_TIME_MS],
-                        numbers[offset + STATION_CLOCK_MS],
-                        hasField(station, CLOCK_SAMPLE_MS) ? numbers[offset + CLOCK_SAMPLE_MS] : null)
+                        numbers.get(offset + TERM),
+                        numbers.get(offset + LOG_TIME_MS),
+                        numbers.get(offset + STATION_CLOCK_MS),
+                        hasField(station, CLOCK_SAMPLE_MS) ? numbers.get(offset + CLOCK_SAMPLE_MS) : null)
                 : null;
     }
 
     /** As {@link StationStream#getAgeMs}. */
     long getAgeMs(int station, long logTimeMs) {
         int offset = FIELD_COUNT * station;
-        return hasField(station, TERM) ? logTimeMs - numbers[offset + LOG_TIME_MS] : -1;
+        return hasField(station, TERM) ? logTimeMs - numbers.get(offset + LOG_TIME_MS) : -1;
     }
 
     List<String> getPendingDevices(int station) {
-        return templates[station].pendingDevices();
+        return getTemplate(station).pendingDevices();
     }
 
     /** Returns whether {@code stream} has the gateways and problems of the stored one. */
     boolean hasSameLinks(int station, StationStream stream) {
-        Template template = templates[station];
+        Template template = getTemplate(station);
         return Objects.equals(stream.gateways(), template.gateways())
                 && Objects.equals(stream.problems(), template.problems())
                 && Objects.equals(stream.activeGateway(), template.activeGateway());
     }
 
     void setStream(int station, StationStream stream) {
-        Template template = templates[station];
+        Template template = getTemplate(station);
         if (stream.coverage() != template.coverage()
                 || stream.maxCommandDelayMs() != template.maxCommandDelayMs()
                 || !Objects.equals(stream.pendingDevices(), template.pendingDevices())
                 || !hasSameLinks(station, stream)) {
-            templates[station] = shareTemplate(Template.of(stream));
+            templates.set(station, shareTemplate(Template.of(stream)));
         }
         int offset = FIELD_COUNT * station;
-        numbers[offset + EPOCH] = stream.epoch();
-        numbers[offset + SEQUENCE] = stream.sequence();
-        numbers[offset + LAST_DATA_MS] = stream.lastDataMs();
-        presentFields[station] = 0;
-        setOptionalField(station, CLOCK_ERROR_MS, stream.clockErrorMs());
+        numbers.set(offset + EPOCH, stream.epoch());
+        numbers.set(offset + SEQUENCE, stream.sequence());
+        numbers.set(offset + LAST_DATA_MS, stream.lastDataMs());
+        int fields = setOptionalField(station, CLOCK_ERROR_MS, stream.clockErrorMs());
         Watermark watermark = stream.watermark();
         if (watermark != null) {
-            setOptionalField(station, TERM, watermark.term());
-            numbers[offset + LOG_TIME_MS] = watermark.logTimeMs();
-            numbers[offset + STATION_CLOCK_MS] = watermark.stationClockMs();
-            setOptionalField(station, CLOCK_SAMPLE_MS, watermark.clockSampleLogTimeMs());
+            fields |= setOptionalField(station, TERM, watermark.term());
+            numbers.set(offset + LOG_TIME_MS, watermark.logTimeMs());
+            numbers.set(offset + STATION_CLOCK_MS, watermark.stationClockMs());
+            fields |= setOptionalField(station, CLOCK_SAMPLE_MS, watermark.clockSampleLogTimeMs());
         }
+        presentFields.set(station, (byte) fields);
     }
 
     void replaceAll(UnaryOperator<StationStream> operator) {
-        for (int station = 0; station < templates.length; station++) {
+        for (int station = 0; station < stationCount; station++) {
             setStream(station, operator.apply(getStream(station)));
         }
     }
@@ -159,13 +171,19 @@ final class StreamArray {
     }
 
     private boolean hasField(int station, int field) {
-        return (presentFields[station] & (1 << field)) != 0;
+        return (presentFields.get(station) & (1 << field)) != 0;
     }
 
-    private void setOptionalField(int station, int field, @Nullable Long value) {
-        if (value != null) {
-            numbers[FIELD_COUNT * station + field] = value;
-            presentFields[station] |= 1 << field;
+    /** Returns the bit of {@code field} if {@code value} is present, and else 0. */
+    private int setOptionalField(int station, int field, @Nullable Long value) {
+        if (value == null) {
+            return 0;
         }
+        numbers.set(FIELD_COUNT * station + field, value);
+        return 1 << field;
+    }
+
+    private Template getTemplate(int station) {
+        return Objects.requireNonNull(templates.get(station));
     }
 }

@@ -9,18 +9,18 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.storage.PagedListMap;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.OrderedPMap;
+import org.pcollections.PMap;
 
 /** The safety tags and portable earths, indexed by device and by section. */
 public final class TagTable {
@@ -28,34 +28,39 @@ public final class TagTable {
     private static final Quota.Limits LIMITS = new Quota.Limits("tags", 20_000, 16);
 
     private final VersionedTopology grid;
-    private final Map<String, Tag> tags = new LinkedHashMap<>();
-    private final Int2ObjectOpenHashMap<List<Tag>> tagsByDevice = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectOpenHashMap<List<Tag>> holdsBySection = new Int2ObjectOpenHashMap<>();
-
-    private final Int2ObjectOpenHashMap<List<Tag>> earthsBySection = new Int2ObjectOpenHashMap<>();
-    private final Map<String, Integer> earthCountsByOwner = new HashMap<>();
+    private final PagedListMap<Tag> tagsByDevice;
+    private final PagedListMap<Tag> holdsBySection;
+    private final PagedListMap<Tag> earthsBySection;
+    private OrderedPMap<String, Tag> tags = OrderedPMap.empty();
+    private PMap<String, Integer> earthCountsByOwner = HashTreePMap.empty();
     private Quota quota = new Quota(LIMITS);
 
     TagTable(VersionedTopology grid) {
         this.grid = grid;
+        tagsByDevice = new PagedListMap<>(grid.getModel().getSwitchCount());
+        holdsBySection = new PagedListMap<>(grid.getModel().getSectionCount());
+        earthsBySection = new PagedListMap<>(grid.getModel().getSectionCount());
+    }
+
+    private TagTable(TagTable original, VersionedTopology gridCopy) {
+        grid = gridCopy;
+        tagsByDevice = original.tagsByDevice.copy();
+        holdsBySection = original.holdsBySection.copy();
+        earthsBySection = original.earthsBySection.copy();
+        tags = original.tags;
+        earthCountsByOwner = original.earthCountsByOwner;
+        quota = original.quota.copy();
     }
 
     TagTable copy(VersionedTopology gridCopy) {
-        TagTable copy = new TagTable(gridCopy);
-        copy.tags.putAll(tags);
-        copy.tagsByDevice.putAll(tagsByDevice);
-        copy.holdsBySection.putAll(holdsBySection);
-        copy.earthsBySection.putAll(earthsBySection);
-        copy.earthCountsByOwner.putAll(earthCountsByOwner);
-        copy.quota = quota.copy();
-        return copy;
+        return new TagTable(this, gridCopy);
     }
 
     /** Returns this table for another model. Only the tags near a change are looked up by their ids. */
     TagTable migrateTable(VersionedTopology next, ModelMigration migration) {
         TagTable table = new TagTable(next);
-        table.tags.putAll(tags);
-        table.earthCountsByOwner.putAll(earthCountsByOwner);
+        table.tags = tags;
+        table.earthCountsByOwner = earthCountsByOwner;
         table.quota = quota.copy();
         List<Tag> unmapped = new ArrayList<>();
         tagsByDevice.forEach((device, deviceTags) -> {
@@ -76,7 +81,7 @@ public final class TagTable {
                 next.getTopology().setHolds(nextSection, grid.getTopology().getHolds(section));
             }
         });
-        earthsBySection.values().forEach(unmapped::addAll);
+        earthsBySection.forEach((section, earths) -> unmapped.addAll(earths));
         unmapped.forEach(table::indexTag);
         return table;
     }
@@ -85,7 +90,7 @@ public final class TagTable {
     public void extendTags(Transaction transaction) {
         GridModel model = grid.getModel();
         List<Tag> extended = new ArrayList<>();
-        for (Int2ObjectOpenHashMap<List<Tag>> index : List.of(holdsBySection, earthsBySection)) {
+        for (PagedListMap<Tag> index : List.of(holdsBySection, earthsBySection)) {
             index.forEach((section, sectionTags) -> {
                 List<String> stations = model.getSectionNodes(section)
                         .intStream()
@@ -109,7 +114,7 @@ public final class TagTable {
                 found.addAll(deviceTags);
             }
         });
-        for (Int2ObjectOpenHashMap<List<Tag>> index : List.of(holdsBySection, earthsBySection)) {
+        for (PagedListMap<Tag> index : List.of(holdsBySection, earthsBySection)) {
             index.forEach((section, sectionTags) -> {
                 if (migration.isNearChange(section) || migration.findLostEquipmentOfSection(section) != null) {
                     found.addAll(sectionTags);
@@ -144,7 +149,7 @@ public final class TagTable {
         return switch (kind) {
             case DO_NOT_OPERATE -> getDeviceTags(target);
             case HOLD -> getHolds(grid.getModel().getNodeSection(target));
-            case PORTABLE_EARTH -> earthsBySection.getOrDefault(grid.getModel().getNodeSection(target), List.of());
+            case PORTABLE_EARTH -> earthsBySection.get(grid.getModel().getNodeSection(target));
         };
     }
 
@@ -157,11 +162,11 @@ public final class TagTable {
     }
 
     public List<Tag> getDeviceTags(int device) {
-        return tagsByDevice.getOrDefault(device, List.of());
+        return tagsByDevice.get(device);
     }
 
     public List<Tag> getHolds(int section) {
-        return holdsBySection.getOrDefault(section, List.of());
+        return holdsBySection.get(section);
     }
 
     /** Adds or updates {@code tag}, or removes it if it has no owner. A change of owners keeps section versions. */
@@ -182,7 +187,8 @@ public final class TagTable {
     }
 
     void storeTag(Tag tag) {
-        updateUsage(tag.owners().isEmpty() ? tags.remove(tag.id()) : tags.put(tag.id(), tag), tag);
+        updateUsage(tags.get(tag.id()), tag);
+        tags = tag.owners().isEmpty() ? tags.minus(tag.id()) : tags.plus(tag.id(), tag);
         indexTag(tag);
     }
 
@@ -220,13 +226,13 @@ public final class TagTable {
             long previousBytes = RecordSizes.estimateBytes(previous);
             for (String owner : previous.owners()) {
                 quota.removeElement(owner, previousBytes);
-                earthCountsByOwner.merge(owner, -earthCount, Integer::sum);
+                earthCountsByOwner = earthCountsByOwner.plus(owner, getPortableEarthCount(owner) - earthCount);
             }
         }
         long bytes = RecordSizes.estimateBytes(tag);
         for (String owner : tag.owners()) {
             quota.addElement(owner, bytes);
-            earthCountsByOwner.merge(owner, earthCount, Integer::sum);
+            earthCountsByOwner = earthCountsByOwner.plus(owner, getPortableEarthCount(owner) + earthCount);
         }
     }
 
@@ -241,18 +247,12 @@ public final class TagTable {
                 earth.owners().isEmpty() ? null : message);
     }
 
-    private static void updateIndex(Int2ObjectOpenHashMap<List<Tag>> index, int key, Tag tag) {
+    private static void updateIndex(PagedListMap<Tag> index, int key, Tag tag) {
         List<Tag> indexed = Stream.concat(
-                        index.getOrDefault(key, List.of()).stream()
-                                .filter(other -> !other.id().equals(tag.id())),
-                        Stream.of(tag))
+                        index.get(key).stream().filter(other -> !other.id().equals(tag.id())), Stream.of(tag))
                 .filter(other -> !other.owners().isEmpty())
                 .sorted(Comparator.comparing(Tag::id))
                 .toList();
-        if (indexed.isEmpty()) {
-            index.remove(key);
-        } else {
-            index.put(key, indexed);
-        }
+        index.put(key, indexed);
     }
 }

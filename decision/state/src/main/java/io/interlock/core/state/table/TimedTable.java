@@ -2,24 +2,23 @@ package io.interlock.core.state.table;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.OrderedPMap;
+import org.pcollections.PSortedSet;
+import org.pcollections.TreePSet;
 
-/** Values by id in insertion order, each with at most one timer, which is found without a scan. */
+/** Values by id in insertion order, each with at most one timer, which is found without a scan. A copy costs O(1). */
 public final class TimedTable<T> {
     public static final long NEVER = Long.MAX_VALUE;
 
     private final Function<T, String> idFunction;
     private final ToLongFunction<T> dueTimeFunction;
-    private final Map<String, T> values;
-    private final NavigableSet<Timer> timers;
+    private OrderedPMap<String, T> values = OrderedPMap.empty();
+    private PSortedSet<Timer> timers = TreePSet.empty();
 
     private record Timer(long dueMs, String id) implements Comparable<Timer> {
         @Override
@@ -32,14 +31,12 @@ public final class TimedTable<T> {
     public TimedTable(Function<T, String> idFunction, ToLongFunction<T> dueTimeFunction) {
         this.idFunction = idFunction;
         this.dueTimeFunction = dueTimeFunction;
-        values = new LinkedHashMap<>();
-        timers = new TreeSet<>();
     }
 
     public TimedTable<T> copy() {
         TimedTable<T> copy = new TimedTable<>(idFunction, dueTimeFunction);
-        copy.values.putAll(values);
-        copy.timers.addAll(timers);
+        copy.values = values;
+        copy.timers = timers;
         return copy;
     }
 
@@ -59,18 +56,20 @@ public final class TimedTable<T> {
     /** Returns the replaced value, or null. */
     public @Nullable T putValue(T value) {
         String id = idFunction.apply(value);
-        T previous = values.put(id, value);
+        T previous = values.get(id);
+        values = values.plus(id, value);
         cancelTimer(id, previous);
         long dueMs = dueTimeFunction.applyAsLong(value);
         if (dueMs != NEVER) {
-            timers.add(new Timer(dueMs, id));
+            timers = timers.plus(new Timer(dueMs, id));
         }
         return previous;
     }
 
     /** Returns the removed value, or null. */
     public @Nullable T removeValue(String id) {
-        T previous = values.remove(id);
+        T previous = values.get(id);
+        values = values.minus(id);
         cancelTimer(id, previous);
         return previous;
     }
@@ -82,13 +81,15 @@ public final class TimedTable<T> {
     /** Passes each due value to {@code handler}, which must remove it or replace it with one that is due later. */
     public void fireTimers(long logTimeMs, Consumer<T> handler) {
         while (isTimerDue(logTimeMs)) {
-            handler.accept(requireNonNull(values.get(timers.removeFirst().id())));
+            String id = timers.first().id();
+            timers = timers.minusFirst();
+            handler.accept(requireNonNull(values.get(id)));
         }
     }
 
     private void cancelTimer(String id, @Nullable T value) {
         if (value != null) {
-            timers.remove(new Timer(dueTimeFunction.applyAsLong(value), id));
+            timers = timers.minus(new Timer(dueTimeFunction.applyAsLong(value), id));
         }
     }
 }

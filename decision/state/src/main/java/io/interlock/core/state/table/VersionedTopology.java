@@ -1,34 +1,60 @@
 package io.interlock.core.state.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
+import io.interlock.core.kernel.storage.PagedLongArray;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The topology that the rules read, with the network version of the last change to each section. */
 public final class VersionedTopology {
     private final CompiledModel compiled;
     private final GridModel model;
-    private final TopologyState topology;
-    private final long[] sectionVersions;
+    private final PagedLongArray sectionVersions;
+
+    /** Null in a published version, which has no thread's context. */
+    private final @Nullable TopologyState topology;
+
+    /** Null unless this belongs to a published version. */
+    private final @Nullable TopologyVersion publishedTopology;
 
     VersionedTopology(CompiledModel compiled, long[] sectionVersions) {
-        this(compiled, new TopologyState(compiled.getGrid()), sectionVersions);
+        this(compiled, PagedLongArray.copyOf(sectionVersions), new TopologyState(compiled.getGrid()), null);
     }
 
-    private VersionedTopology(CompiledModel compiled, TopologyState topology, long[] sectionVersions) {
+    private VersionedTopology(
+            CompiledModel compiled,
+            PagedLongArray sectionVersions,
+            @Nullable TopologyState topology,
+            @Nullable TopologyVersion publishedTopology) {
         this.compiled = compiled;
         this.model = compiled.getGrid();
-        this.topology = topology;
         this.sectionVersions = sectionVersions;
+        this.topology = topology;
+        this.publishedTopology = publishedTopology;
     }
 
-    VersionedTopology copy() {
-        return new VersionedTopology(compiled, topology.copy(), sectionVersions.clone());
+    /** Returns an immutable copy, which supports only {@link #openVersion}. */
+    VersionedTopology publishVersion() {
+        return new VersionedTopology(
+                compiled, sectionVersions.copy(), null, getTopology().publishVersion());
+    }
+
+    /** Returns a usable copy of this published version. It takes over the context of {@code previous} if that fits. */
+    VersionedTopology openVersion(@Nullable VersionedTopology previous) {
+        TopologyVersion version = requireNonNull(publishedTopology);
+        TopologyState context = previous == null
+                ? new TopologyState(version)
+                : previous.getTopology().openVersion(version);
+        return new VersionedTopology(compiled, sectionVersions.copy(), context, null);
     }
 
     /** Returns a topology of {@code next}, with readings yet to be set, in which only new and changed sections have {@code version}. */
@@ -36,7 +62,7 @@ public final class VersionedTopology {
         long[] versions = new long[next.getGrid().getSectionCount()];
         for (int section = 0; section < versions.length; section++) {
             int previous = migration.getPreviousSection(section);
-            versions[section] = previous == IdIndex.ABSENT ? version : sectionVersions[previous];
+            versions[section] = previous == IdIndex.ABSENT ? version : sectionVersions.get(previous);
         }
         TopologyState nextTopology = migration.createTopology();
         for (RetainedReading retained : listRetainedReadings()) {
@@ -47,7 +73,7 @@ public final class VersionedTopology {
                         .addEntry(new RetainedReading(point, retained.reading(), retained.lossVersion()));
             }
         }
-        return new VersionedTopology(next, nextTopology, versions);
+        return new VersionedTopology(next, PagedLongArray.copyOf(versions), nextTopology, null);
     }
 
     public CompiledModel getCompiledModel() {
@@ -59,33 +85,33 @@ public final class VersionedTopology {
     }
 
     public TopologyState getTopology() {
-        return topology;
+        return requireNonNull(topology);
     }
 
     public long getSectionVersion(int section) {
-        return sectionVersions[section];
+        return sectionVersions.get(section);
     }
 
     List<Long> getSectionVersions() {
-        return new LongArrayList(sectionVersions);
+        return LongArrayList.wrap(sectionVersions.toArray());
     }
 
     /** Lists the readings that any outstanding permit retains, oldest first. */
     List<RetainedReading> listRetainedReadings() {
-        long oldestVersion = topology.listOutstanding().stream()
+        long oldestVersion = getTopology().listOutstanding().stream()
                 .mapToLong(OutstandingCommand::checkVersion)
                 .min()
                 .orElse(OutstandingCommand.NO_RETENTION);
-        return topology.getRetainedReadings().listEntries(oldestVersion);
+        return getTopology().getRetainedReadings().listEntries(oldestVersion);
     }
 
     /** Sets an effective reading. A change from one cause of "unknown" to another keeps the section versions. */
     void updateReading(int point, Reading reading, Transaction transaction) {
-        Reading previous = topology.getReading(point);
+        Reading previous = getTopology().getReading(point);
         if (previous != reading) {
-            topology.setReading(point, reading);
-            topology.getRetainedReadings().recordChange(point, previous, reading, transaction.getVersion());
-            boolean isIgnored = !model.isSwitch(point) && topology.isOutOfService(point);
+            getTopology().setReading(point, reading);
+            getTopology().getRetainedReadings().recordChange(point, previous, reading, transaction.getVersion());
+            boolean isIgnored = !model.isSwitch(point) && getTopology().isOutOfService(point);
             if (!(previous.isUnknown() && reading.isUnknown()) && !isIgnored) {
                 markPointChanged(point, transaction);
             }
@@ -100,6 +126,6 @@ public final class VersionedTopology {
     }
 
     void markNodeChanged(int node, Transaction transaction) {
-        sectionVersions[model.getNodeSection(node)] = transaction.getVersion();
+        sectionVersions.set(model.getNodeSection(node), transaction.getVersion());
     }
 }
