@@ -30,6 +30,28 @@ Each sweep ran seeded faults on one VM of 8 cores. All failures were wrong readi
 Reading the code showed three more gaps: a gateway that reconnected without a restart missed the events of that time; an adopted event
 took effect only at the next poll; and any earlier change on a connection, however old, made it ignore the other gateway's event.
 
+## An agreeing reply can be a coincidence
+
+**Problem.** An RTU answers with its image of 5 s ago. A breaker trips and recloses, and the next reply shows CLOSED from before the trip.
+Release 4.0.0 discarded the event at that agreement, believed the later replies that showed the trip, and opened a loaded disconnector at 2 of 2 stations.
+The simulator's caches skipped from the oldest value to the current one, so no test saw it. `LAGGING_IMAGE` now repeats every value.
+
+**Fix.** An event stays until a poll agrees that was sent `maxCacheAgeMs` after its arrival. What remained to choose is which retained events
+leave their connection, because a successor must not believe the cache either.
+
+| Option | Verdict |
+| --- | --- |
+| None | The case returns after a takeover, a reconnection or a power cut within the cache's age. |
+| All | Two more log entries for every movement. A link that fails within 10 s of any movement would also leave the next one unknown until the alarm is cleared, which widens [field-190](bugs/field-190-link-fails-during-travel.md) from 50 ms to 10 s. |
+| Every new connection waits for `maxCacheAgeMs` | The rule of the [new field path](field-path.md). With two polling gateways it adds a pause and removes nothing. |
+| **Those whose agreement can be a coincidence** | Chosen. No message changes. |
+
+Only the chosen option was built. A cache only advances, so an agreeing reply proves that it has passed the event, unless it could hold that value from
+before: the last confirmed value, or that of a replaced event. An adopted event on a new connection has an unknown history, and counts as well.
+A retained event that is not shared ends when the other gateway reports another value, because an RTU with a shared queue may never send it here.
+
+**Test.** `Iec104ExecutionTest.neverReadsATripFromTheCacheAfterItsReclose`, without a fault and with three.
+
 ## Remaining limits
 
 - An RTU that does not repeat unacknowledged events loses one whose gateway dies before reporting it.

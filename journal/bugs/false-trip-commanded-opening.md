@@ -1,4 +1,4 @@
-# false-trip, core-151: A commanded IEC 104 opening is recorded as a trip (open)
+# false-trip: A commanded IEC 104 opening is recorded as a trip (open)
 
 **Found by** the model-run recorded check, in three cases of two runs with faults, and by the model-run test of the core without a fault (core-151).
 
@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | The gateway or its connection ends before the confirmation is read | None. It is a trip by the specification. | `recordsAnOpeningAsATripIfItsGatewayIsKilledBeforeTheConfirmation` passes |
 | The leader follows the other gateway before the acceptance is reported: after a pause or cut of 0.7 s, or at a station that lags by 1.5 s | The commanding gateway has the proof. `TelemetryFilter.addStandbyCommand` drops it, because it has no order relative to the followed readings. After a pause it arrives later than the movement. | `attributesAnOpeningAtALaggingStationOnlyWithoutAChangeOfGateway` is expected to fail |
-| core-151: both gateways poll, and the commanding one's link is 100 ms slower. No fault is needed. | Its own connection shows the confirmation before the events. But it has adopted the other gateway's event by then, which `MovementEvidence` takes for an earlier movement. | `attributesAnOpeningOnlyIfItsGatewayHasNoSlowerLink` is expected to fail |
+| core-151: both gateways poll, and the commanding one's link is 100 ms slower. No fault is needed. | Its own connection shows the confirmation before the events. But it has adopted the other gateway's event by then, which `MovementEvidence` takes for an earlier movement. | [Fixed](core-151-slower-link-records-trip.md) |
 
 **Failed attempt at core-151.** The opening was the command's if the connection was idle, showed no change before the confirmation, and had its own OPEN event within 2 s.
 That attributed 96 of 96 simulated openings. It also credited a real trip to the command, which is recorded as a trip without it: the trip preceded a direct execute by about 1 ms, and the RTU queued its

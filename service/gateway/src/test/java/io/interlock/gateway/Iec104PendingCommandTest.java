@@ -5,6 +5,7 @@ import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
@@ -16,6 +17,7 @@ import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.protocol.station.SwitchState;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -231,6 +233,30 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         };
         deliverCommand("A.Q0", Action.CLOSE);
         assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
+    }
+
+    /** Unless each connection gets every event, one that only the other gateway has received may be an earlier trip. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void explainsAnEventOfTheOtherGatewayOnlyIfItsOwnFollowsTheConfirmation(boolean sendsOwnEvent) {
+        station.commandHandler = command -> {
+            if (command.objects().getFirst().isSelect()) {
+                station.confirmRequest(command);
+            } else {
+                leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents(
+                        "A", List.of(new ObjectEvent("A.Q0", 1, SwitchState.SWITCH_STATE_CLOSED_VALUE)), false));
+                station.sendAsduLater(command.createReply(Cause.ACTIVATION_CONFIRMATION, false), 20);
+            }
+        };
+        deliverCommand("A.Q0", Action.CLOSE);
+        station.setReply(AsduType.M_DP_NA_1, 1, DOUBLE_ON, 0);
+        if (sendsOwnEvent) {
+            station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        }
+        runForMs(1_000);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
+        assertThat(listReports().getLast().explainsMovement()).isEqualTo(sendsOwnEvent);
     }
 
     @ParameterizedTest

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
+import io.interlock.gateway.driver.StationProfile;
+import io.interlock.gateway.driver.StationProfile.EventQueue;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.link.LinkParameters;
@@ -45,7 +47,9 @@ public record Iec104Station(
         @Nullable Boolean shadow,
         @Nullable Boolean requireVerified,
         @Nullable Integer originatorAddress,
-        @Nullable List<Integer> relayedTypes) {
+        @Nullable List<Integer> relayedTypes,
+        @Nullable EventQueue eventQueue,
+        @Nullable Integer maxCacheAgeMs) {
     public Iec104Station {
         checkAddress("address", address);
         if (proxyAddress != null) {
@@ -65,6 +69,11 @@ public record Iec104Station(
             }
         }
         checkNumber("maxCommandDelayMs", maxCommandDelayMs, 0, 600_000);
+        checkNumber("maxCacheAgeMs", maxCacheAgeMs, 0, 600_000);
+        if (eventQueue == EventQueue.SHARED && proxyAddress != null) {
+            throw new InvalidInputException(
+                    "eventQueue is 'shared', but a station with a proxyAddress needs 'exclusive' or 'perConnection'");
+        }
         checkNumber("interrogationGroup", interrogationGroup, 1, Asdu.MAX_INTERROGATION_GROUP);
         checkNumber("interrogationIntervalMs", interrogationIntervalMs, 100, 1500);
         checkNumber("clockSyncIntervalSeconds", clockSyncIntervalSeconds, 1, 7 * 24 * 3600);
@@ -74,7 +83,7 @@ public record Iec104Station(
     public static Iec104Station of(String station, String address) {
         return new Iec104Station(
                 station, address, null, false, null, null, null, null, null, null, null, null, null, null, null, null,
-                null, null, null, null, null);
+                null, null, null, null, null, null, null);
     }
 
     /** Returns a copy in which {@code settings}, by their names in the configuration file, are replaced. */
@@ -94,7 +103,16 @@ public record Iec104Station(
     }
 
     public boolean usesSingleActiveConnection() {
-        return requireNonNullElse(singleActiveConnection, false) || proxyAddress != null || isShadow();
+        return requireNonNullElse(singleActiveConnection, false)
+                || proxyAddress != null
+                || isShadow()
+                || eventQueue == EventQueue.EXCLUSIVE;
+    }
+
+    public StationProfile getProfile() {
+        return new StationProfile(
+                requireNonNullElse(eventQueue, usesSingleActiveConnection() ? EventQueue.EXCLUSIVE : EventQueue.SHARED),
+                requireNonNullElse(maxCacheAgeMs, StationProfile.DEFAULT_MAX_CACHE_AGE_MS));
     }
 
     public boolean isShadow() {

@@ -1,8 +1,6 @@
 package io.interlock.gateway.iec104;
 
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 
 import io.interlock.gateway.stream.RawValue;
 import io.interlock.iec104.asdu.AsduType;
@@ -28,6 +26,13 @@ final class MonitoredObject {
     private final int address;
     private final UnconfirmedEvent latestEvent;
     private final int badQuality;
+
+    /** The data whose order relative to this connection's command responses is known. */
+    private final ReportCounts orderedReports = new ReportCounts();
+
+    /** The events of another polling gateway, which can overtake any frame of this connection. */
+    private final ReportCounts unorderedReports = new ReportCounts();
+
     private int rawValue;
     private MovementFilter movements = new MovementFilter();
 
@@ -47,11 +52,12 @@ final class MonitoredObject {
     /** True if {@link #latestEvent} precedes this connection, or a loss of events on it. */
     private boolean mayHaveLostLaterEvent = true;
 
+    /** The value of the last reply that is known to follow all earlier events, or null if there is none. */
+    private @Nullable Integer confirmedValue;
+
     private boolean isAwaitingReply;
     private boolean isMissing;
     private int pollCount;
-    private int openReportCount;
-    private int closedReportCount;
     private @Nullable AsduType unexpectedType;
 
     MonitoredObject(
@@ -102,7 +108,11 @@ final class MonitoredObject {
 
     /** Returns how often a switch has reported the position outside a reply, whether or not a reply confirmed it. */
     int getReportCount(boolean isClosed) {
-        return isClosed ? closedReportCount : openReportCount;
+        return orderedReports.getPositionCount(isClosed) + unorderedReports.getPositionCount(isClosed);
+    }
+
+    ReportCounts getOrderedReports() {
+        return orderedReports;
     }
 
     int decodeValue(AsduType type, InformationObject object) {
@@ -121,11 +131,12 @@ final class MonitoredObject {
         isAwaitingReply = true;
     }
 
-    /** Applies the value that answers the outstanding poll, and returns true if another poll should follow at once. */
-    boolean applyReply(int replyValue, long nowNs) {
+    /** Applies the answer to the outstanding poll of {@code sendTimeNs}, and returns true if another should follow at once. */
+    boolean applyReply(int replyValue, long sendTimeNs, long nowNs) {
         if (!isAwaitingReply) {
             return applyUndatedValue(replyValue);
         }
+        orderedReports.recordValue(replyValue);
         isAwaitingReply = false;
         isMissing = false;
         wasQueueEmpty = false;
@@ -134,7 +145,7 @@ final class MonitoredObject {
         if (!latestEvent.isPresent() || isEquivalent(latestEvent.getRawValue(), replyValue)) {
             // A reply that does not establish the value cannot be told from an older state that equals the event.
             if (merged == replyValue) {
-                latestEvent.discardEvent();
+                applyAgreement(replyValue, sendTimeNs);
             }
         } else if (replyValue != badQuality) {
             latestEvent.recordContradiction(nowNs);
@@ -143,6 +154,30 @@ final class MonitoredObject {
         movements.recordReply(merged, nowNs);
         setValue(merged);
         return needsPoll;
+    }
+
+    private void applyAgreement(int replyValue, long sendTimeNs) {
+        if (latestEvent.isPresent()
+                && sendTimeNs - latestEvent.getArrivalNs()
+                        < station.getProfile().getMaxCacheAgeNs()) {
+            latestEvent.recordEarlyAgreement(latestEvent.isChange() && mayPrecedeLatestEvent(replyValue));
+            // The reading shows this movement, so the event does not report it again when it is replaced.
+            isEventOutdated = true;
+        } else {
+            latestEvent.discardEvent();
+        }
+        if (!latestEvent.isChange()) {
+            confirmedValue = replyValue;
+        }
+    }
+
+    /** Returns true if a cache can hold {@code replyValue} from before the latest event, as after a trip and a reclose. */
+    private boolean mayPrecedeLatestEvent(int replyValue) {
+        if (confirmedValue == null) {
+            return latestEvent.isAdopted() || latestEvent.hasReplacedValue(value -> true);
+        }
+        return isEquivalent(confirmedValue, replyValue)
+                || latestEvent.hasReplacedValue(value -> isEquivalent(value, replyValue));
     }
 
     /**
@@ -164,11 +199,12 @@ final class MonitoredObject {
 
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue, long nowNs) {
+        orderedReports.recordEvent();
         boolean wasChange = latestEvent.isChange();
         boolean isInBacklog = station.recordEvent(getCommonAddress(), nowNs);
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
             publishEventPosition();
-            latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
+            latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue), nowNs);
             if (isInBacklog || station.getMonitor().isLagging(nowNs)) {
                 latestEvent.markDelayed();
             }
@@ -202,13 +238,18 @@ final class MonitoredObject {
     void applyAdoptedEvent(long nowNs) {
         isEventOutdated = !station.getSettings().usesSingleActiveConnection() || movements.awaitsEvent(nowNs);
         isEventInBacklog = true;
-        applyUndatedValue(latestEvent.getRawValue());
+        (station.getSettings().usesSingleActiveConnection() ? orderedReports : unorderedReports)
+                .recordUndatedValue(latestEvent.getRawValue());
+        mergeUndatedValue(latestEvent.getRawValue());
     }
 
     /** Applies a value of unknown age, and returns true if a poll should follow at once. */
     boolean applyUndatedValue(int value) {
-        openReportCount += value == SWITCH_STATE_OPEN_VALUE ? 1 : 0;
-        closedReportCount += value == SWITCH_STATE_CLOSED_VALUE ? 1 : 0;
+        orderedReports.recordUndatedValue(value);
+        return mergeUndatedValue(value);
+    }
+
+    private boolean mergeUndatedValue(int value) {
         dataSincePoll = hasDataSincePoll ? mergeValues(dataSincePoll, value) : value;
         hasDataSincePoll = true;
         if (isEquivalent(value, rawValue)) {
@@ -231,6 +272,8 @@ final class MonitoredObject {
     void resetValue() {
         movements = new MovementFilter();
         mayHaveLostLaterEvent = true;
+        confirmedValue = null;
+        orderedReports.recordValue(badQuality);
         latestEvent.discardUnlessChange();
         boolean wasUnconfirmed = rawValue == RawValue.UNCONFIRMED;
         rawValue = badQuality;

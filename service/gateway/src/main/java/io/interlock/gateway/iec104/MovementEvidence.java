@@ -2,12 +2,16 @@ package io.interlock.gateway.iec104;
 
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
+import io.interlock.gateway.driver.StationProfile.EventQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one command causes the next movement of its switch to the target position. The station must have
  * accepted the command while the switch was in its original position, because an earlier movement may be a trip.
+ *
+ * <p>Only this connection orders a movement and a confirmation. Another gateway's event proves an earlier movement if it
+ * arrives before the request is sent. After that it can be the command's own, on a faster link than the confirmation.
  */
 final class MovementEvidence {
     /** How long after the acceptance the event of a breaker's movement is expected. */
@@ -22,6 +26,15 @@ final class MovementEvidence {
     private final int originalPosition;
     private final BooleanSupplier hasReportedTarget;
     private final boolean wasFreshAtStart;
+
+    /** Whether this connection has shown no change since a request that was sent in the original position. */
+    private BooleanSupplier isUnchangedSinceRequest = () -> false;
+
+    /**
+     * Non-null while only another gateway's event shows the movement, and the station may have sent this connection none.
+     * It tests whether one has followed the confirmation.
+     */
+    private @Nullable BooleanSupplier hasOwnEvent;
 
     private boolean explainsMovement;
     private boolean hasPublishedTarget;
@@ -44,12 +57,14 @@ final class MovementEvidence {
         device = command.device();
         targetPosition = ValueDecoder.toPosition(isClose);
         originalPosition = ValueDecoder.toPosition(!isClose);
-        hasReportedTarget = station.watchPosition(device, isClose);
+        hasReportedTarget = station.watchEachContact(
+                device, contact -> contact.getOrderedReports().getPositionCount(isClose));
         wasFreshAtStart = station.isFresh(nowMs);
+        watchChanges();
     }
 
     boolean explainsMovement() {
-        return explainsMovement;
+        return explainsMovement && hasOwnEvent == null;
     }
 
     boolean maySelectOperate() {
@@ -57,11 +72,13 @@ final class MovementEvidence {
     }
 
     void recordSelectConfirmation() {
-        maySelectOperate = wasFreshAtStart && isInOriginalPosition();
+        maySelectOperate = wasFreshAtStart && isInOriginalPositionOnConnection();
+        requireOwnEventIfMoved();
     }
 
     /** Records that the execute is being sent. {@code isDirect} is true if no select preceded it. */
     void recordExecute(boolean isDirect, long nowMs) {
+        watchChanges();
         // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
         if (!isDirect || station.isFresh(nowMs)) {
             evaluatePosition(nowMs);
@@ -78,6 +95,7 @@ final class MovementEvidence {
         if (isFirstResponse && !hasJustStartedTravel) {
             // A switch that has left its position earlier may have tripped.
             evaluatePosition(nowMs);
+            requireOwnEventIfMoved();
         }
     }
 
@@ -120,8 +138,12 @@ final class MovementEvidence {
 
     /** Call it after each frame. Returns true if an event has just proved that the command moves the switch. */
     boolean evaluateEvents(long nowMs) {
-        if (explainsMovement && departureMs == null && !isInOriginalPosition()) {
+        if (explainsMovement && departureMs == null && !isInOriginalPositionOnConnection()) {
             departureMs = nowMs;
+        }
+        if (hasOwnEvent != null && !hasPublishedTarget && hasOwnEvent.getAsBoolean()) {
+            hasOwnEvent = null;
+            return explainsMovement;
         }
         if (nowMs > eventDeadlineMs || hasPublishedTarget || !station.hasLatestValue(device, targetPosition)) {
             return false;
@@ -133,7 +155,7 @@ final class MovementEvidence {
 
     /** Replies that contradict the latest event come from a stale cache, or show a trip, after which no event follows. */
     private void evaluatePosition(long nowMs) {
-        explainsMovement = isInOriginalPosition();
+        explainsMovement = isInOriginalPositionOnConnection();
         boolean awaitsEvent =
                 !explainsMovement && station.isFresh(nowMs) && station.hasCurrentEvent(device, originalPosition);
         eventDeadlineMs = awaitsEvent ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
@@ -143,6 +165,27 @@ final class MovementEvidence {
     private boolean hasStreamShownTarget() {
         return hasPublishedTarget
                 || (hasReportedTarget.getAsBoolean() && !station.hasLatestValue(device, targetPosition));
+    }
+
+    private void watchChanges() {
+        boolean wasInOriginalPosition = isInOriginalPosition();
+        BooleanSupplier hasChanged = station.watchAnyContact(
+                device, contact -> contact.getOrderedReports().getChangeCount());
+        isUnchangedSinceRequest = () -> wasInOriginalPosition && !hasChanged.getAsBoolean();
+    }
+
+    /** Call it at a confirmation. A station that sends each event to every connection needs no such proof. */
+    private void requireOwnEventIfMoved() {
+        if (isUnchangedSinceRequest.getAsBoolean()
+                && !isInOriginalPosition()
+                && station.getProfile().eventQueue() != EventQueue.PER_CONNECTION) {
+            hasOwnEvent = station.watchAnyContact(
+                    device, contact -> contact.getOrderedReports().getEventCount());
+        }
+    }
+
+    private boolean isInOriginalPositionOnConnection() {
+        return isInOriginalPosition() || isUnchangedSinceRequest.getAsBoolean();
     }
 
     private boolean isInOriginalPosition() {

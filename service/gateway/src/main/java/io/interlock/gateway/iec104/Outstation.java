@@ -80,6 +80,8 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         pair.requireEqual("minTlsVersion", Iec104Station::allowsTls12);
         pair.requireEqual("link", settings -> requireNonNullElse(settings.link(), defaultLink));
         pair.requireEqual("singleActiveConnection", Iec104Station::usesSingleActiveConnection);
+        pair.requireEqual("eventQueue", settings -> settings.getProfile().eventQueue());
+        pair.requireEqual("maxCacheAgeMs", settings -> settings.getProfile().maxCacheAgeMs());
     }
 
     /** One poll serves all stations with the same common address. */

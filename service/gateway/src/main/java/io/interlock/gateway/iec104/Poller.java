@@ -399,7 +399,9 @@ final class Poller {
     }
 
     private void applyReply(MonitoredObject object, int value, long nowNs) {
-        if (isDiscarded ? object.applyUndatedValue(value) : object.applyReply(value, nowNs)) {
+        if (isDiscarded
+                ? object.applyUndatedValue(value)
+                : object.applyReply(value, ambiguousRequests.getReplyTimeNs(), nowNs)) {
             schedule.requestEarlyPoll();
         }
     }

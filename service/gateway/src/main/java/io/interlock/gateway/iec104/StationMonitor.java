@@ -183,7 +183,8 @@ final class StationMonitor {
                 InformationObject object = objectsByAddress.get(address);
                 if (object != null) {
                     UnconfirmedEvent event = getEvent(point.point(), address);
-                    event.replaceEvent(ValueDecoder.decodeValue(point, asdu.type(), object), true);
+                    event.replaceEvent(
+                            ValueDecoder.decodeValue(point, asdu.type(), object), true, loop.getMonotonicTimeNs());
                     changeTimesNs.put(event, loop.getMonotonicTimeNs());
                 }
             }
@@ -197,8 +198,10 @@ final class StationMonitor {
         return hasChange;
     }
 
+    /** Returns true if the latest reply does not show some change. */
     boolean hasUnconfirmedChange() {
-        return events.values().stream().anyMatch(UnconfirmedEvent::isChange);
+        return events.values().stream()
+                .anyMatch(event -> event.isChange() && (event.isContradicted() || !event.hasAgreeingReply()));
     }
 
     /** Shares {@code event} before the next poll ends, because this gateway may fail by then. */
@@ -222,7 +225,7 @@ final class StationMonitor {
 
     /** Has the leader log the unconfirmed changes, if there are any. */
     void logEvents() {
-        publishEvents(hasUnconfirmedChange());
+        publishEvents(events.values().stream().anyMatch(UnconfirmedEvent::isChange));
     }
 
     private void publishEvents(boolean mustBeLogged) {
@@ -281,6 +284,9 @@ final class StationMonitor {
         boolean mustRepeatEvents = false;
         for (UnconfirmedEvent event : events.values()) {
             Integer value = values.get(event);
+            if (value != null && !received.isReplay()) {
+                event.recordOtherEvent(value);
+            }
             if (value == null && !isOnlyReceiver && survivesWithdrawal(event)) {
                 // No poll repeats it. Each repetition that the other gateway confirms causes another withdrawal.
                 mustRepeatEvents |= readings == null && !received.isReplay() && repeatedEvents.add(event);
@@ -298,7 +304,7 @@ final class StationMonitor {
             if (readings == null
                     ? !changeTimesNs.containsKey(event) && (value != null || !received.isReplay())
                     : !hasOwnEvent && (value != null || wasReported)) {
-                event.adoptChange(value);
+                event.adoptChange(value, loop.getMonotonicTimeNs());
                 if (received.isReplay()) {
                     event.markReplayed();
                 }
@@ -336,8 +342,11 @@ final class StationMonitor {
 
         for (ObjectEvent added : changes.addedEvents()) {
             UnconfirmedEvent event = events.get(new ObjectKey(added.point(), added.address()));
-            if (event == null
-                    || (event.isChange() && !event.isAdopted())
+            if (event == null) {
+                continue;
+            }
+            event.recordOtherEvent(added.rawValue());
+            if ((event.isChange() && !event.isAdopted())
                     || mayHaveNewerEvent(
                             event,
                             added.rawValue(),
@@ -345,7 +354,7 @@ final class StationMonitor {
                 continue;
             }
             boolean hasUnorderedEvent = event.isChange() && event.getRawValue() != added.rawValue();
-            event.adoptChange(hasUnorderedEvent ? RawValue.UNCONFIRMED : added.rawValue());
+            event.adoptChange(hasUnorderedEvent ? RawValue.UNCONFIRMED : added.rawValue(), loop.getMonotonicTimeNs());
             announcedEvents.add(event);
             if (readings != null) {
                 readings.applyAdoptedEvent(event, loop.getMonotonicTimeNs());

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
+import io.interlock.gateway.driver.StationProfile;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.RawValue;
@@ -20,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class StationReadings {
     private static final long MAX_INITIAL_BACKLOG_NS = SECONDS.toNanos(60);
 
     private final StationMonitor monitor;
+    private final StationProfile profile;
     private final IdleDetector idleDetector;
     private final BiFunction<Long, PointImage, ChangeStream> streamFactory;
     private final List<Point> points = new ArrayList<>();
@@ -67,6 +70,7 @@ final class StationReadings {
             IdleDetector idleDetector,
             BiFunction<Long, PointImage, ChangeStream> streamFactory) {
         this.monitor = monitor;
+        profile = monitor.getStation().settings().getProfile();
         this.idleDetector = idleDetector;
         this.streamFactory = streamFactory;
         commonAddresses = monitor.getStation().listPolledCommonAddresses();
@@ -95,6 +99,10 @@ final class StationReadings {
 
     Iec104Station getSettings() {
         return monitor.getStation().settings();
+    }
+
+    StationProfile getProfile() {
+        return profile;
     }
 
     ChangeStream getStream() {
@@ -146,12 +154,22 @@ final class StationReadings {
 
     /** Returns a test for whether switch {@code pointId} has reported the position, however briefly, since this call. */
     BooleanSupplier watchPosition(String pointId, boolean isClosed) {
+        return watchEachContact(pointId, contact -> contact.getReportCount(isClosed));
+    }
+
+    /** Returns a test for whether {@code counter} has advanced for each contact of {@code pointId} since this call. */
+    BooleanSupplier watchEachContact(String pointId, ToIntFunction<MonitoredObject> counter) {
         List<MonitoredObject> contacts = requireNonNull(pointsById.get(pointId)).objects();
-        int[] counts = contacts.stream()
-                .mapToInt(contact -> contact.getReportCount(isClosed))
-                .toArray();
+        int[] counts = contacts.stream().mapToInt(counter).toArray();
         return () -> IntStream.range(0, counts.length)
-                .allMatch(index -> contacts.get(index).getReportCount(isClosed) != counts[index]);
+                .allMatch(index -> counter.applyAsInt(contacts.get(index)) != counts[index]);
+    }
+
+    /** Returns a test for whether {@code counter} has advanced for some contact of {@code pointId} since this call. */
+    BooleanSupplier watchAnyContact(String pointId, ToIntFunction<MonitoredObject> counter) {
+        List<MonitoredObject> contacts = requireNonNull(pointsById.get(pointId)).objects();
+        int count = contacts.stream().mapToInt(counter).sum();
+        return () -> contacts.stream().mapToInt(counter).sum() != count;
     }
 
     /** Makes the object of {@code event} unknown now instead of at the next poll, because the other gateway may have failed. */

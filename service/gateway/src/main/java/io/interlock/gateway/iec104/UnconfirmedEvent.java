@@ -1,12 +1,23 @@
 package io.interlock.gateway.iec104;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest event of one information object, until a reply agrees with it. It outlives the connection, because a
- * station that answers from a stale cache does so on the next connection too.
+ * The latest event of one information object, until a poll agrees with it that was sent at least {@code maxCacheAgeMs} later.
+ * While it {@link #isChange is a change}, it is shared with the other gateways and outlives the connection, because a station
+ * that answers from a stale cache does so on the next connection too. See journal/unconfirmed-events.md.
  */
 final class UnconfirmedEvent {
+    private static final int MAX_REPLACED_VALUES = 4;
+
+    /** The values of this gateway's earlier changes that a cache may have yet to show. */
+    private final IntList replacedValues = new IntArrayList(0);
+
+    private long arrivalNs;
+    private boolean hasAgreeingReply;
     private boolean isPresent;
     private int rawValue;
     private boolean isChange;
@@ -44,16 +55,28 @@ final class UnconfirmedEvent {
     }
 
     /** Takes the change that another gateway has received, or its lack of one. */
-    void adoptChange(@Nullable Integer otherRawValue) {
+    void adoptChange(@Nullable Integer otherRawValue, long nowNs) {
         if (otherRawValue == null) {
             discardEvent();
         } else if (!isChange() || rawValue != otherRawValue) {
-            replaceEvent(otherRawValue, true);
+            replaceEvent(otherRawValue, true, nowNs);
             isAdopted = true;
         }
     }
 
-    void replaceEvent(int newRawValue, boolean newIsChange) {
+    /** Records that another gateway has an event with {@code otherRawValue}, which this connection may never get. */
+    void recordOtherEvent(int otherRawValue) {
+        if (isPresent && hasAgreeingReply && !isChange && rawValue != otherRawValue) {
+            discardEvent();
+        }
+    }
+
+    void replaceEvent(int newRawValue, boolean newIsChange, long nowNs) {
+        if (isPresent && isChange && !isAdopted && replacedValues.size() < MAX_REPLACED_VALUES) {
+            replacedValues.add(rawValue);
+        }
+        arrivalNs = nowNs;
+        hasAgreeingReply = false;
         isChange = newIsChange;
         isAdopted = false;
         isDelayed = false;
@@ -61,6 +84,30 @@ final class UnconfirmedEvent {
         isPresent = true;
         rawValue = newRawValue;
         isContradicted = false;
+    }
+
+    long getArrivalNs() {
+        return arrivalNs;
+    }
+
+    boolean hasAgreeingReply() {
+        return hasAgreeingReply;
+    }
+
+    /** Returns true if this event has replaced a change with a value that {@code isEqual} accepts, or too many to tell. */
+    boolean hasReplacedValue(IntPredicate isEqual) {
+        return replacedValues.size() == MAX_REPLACED_VALUES
+                || replacedValues.intStream().anyMatch(isEqual);
+    }
+
+    /** Records an agreeing reply that is too early to discard the event. If {@code mayBeCoincidental}, it remains a change. */
+    void recordEarlyAgreement(boolean mayBeCoincidental) {
+        isChange = mayBeCoincidental;
+        isContradicted = false;
+        hasAgreeingReply = true;
+        if (!mayBeCoincidental) {
+            replacedValues.clear();
+        }
     }
 
     void recordContradiction(long nowNs) {
@@ -96,6 +143,7 @@ final class UnconfirmedEvent {
     }
 
     void discardEvent() {
+        replacedValues.clear();
         isPresent = false;
         isContradicted = false;
     }

@@ -24,13 +24,15 @@ final class ScadaLink {
     private final Deque<Entry> confirmations = new ArrayDeque<>();
 
     private final Deque<Entry> unacknowledged = new ArrayDeque<>();
-    private final UnsentValues unsentValues = new UnsentValues();
+    private final UnsentValues unsentValues;
     private int queuedObjectCount;
     /** The responses to switch commands in {@link #queued}, which no confirmation may pass. */
     private int queuedResponseCount;
 
-    ScadaLink(EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events) {
+    ScadaLink(
+            EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events, long maxCacheAgeNs) {
         this.loop = loop;
+        unsentValues = new UnsentValues(maxCacheAgeNs);
         this.connection = connection;
         this.events = events;
         link = new LinkLayer(LinkLayer.Role.CONTROLLED, parameters, connection::send, loop.getMonotonicTimeNs());

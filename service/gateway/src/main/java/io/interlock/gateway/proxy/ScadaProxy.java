@@ -67,6 +67,7 @@ public final class ScadaProxy implements ConnectionListener {
             ProxyMetrics metrics,
             CommandAddresses addresses,
             LinkParameters linkParameters,
+            long maxCacheAgeNs,
             Supplier<String> requestIdGenerator,
             RelayReporter relayReporter) {}
 
@@ -93,6 +94,7 @@ public final class ScadaProxy implements ConnectionListener {
                 environment.metrics(),
                 addresses,
                 outstation.getLinkParameters(),
+                outstation.getSettings().getProfile().getMaxCacheAgeNs(),
                 () -> requestIdPrefix + requestCount.incrementAndGet(),
                 new RelayReporter(addresses, environment.client()));
         for (ConfiguredStation station : outstation.stations()) {

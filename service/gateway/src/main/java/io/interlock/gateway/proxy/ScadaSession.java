@@ -54,7 +54,7 @@ final class ScadaSession {
         this.connection = connection;
         this.channel = channel;
         this.relay = relay;
-        link = new ScadaLink(proxy.loop(), connection, proxy.linkParameters(), events);
+        link = new ScadaLink(proxy.loop(), connection, proxy.linkParameters(), events, proxy.maxCacheAgeNs());
         commands = new SwitchCommands(
                 proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator(), executedCommands);
         arrivalClock = new ArrivalClock(channel.getStationClockMs());

@@ -1,7 +1,5 @@
 package io.interlock.gateway.proxy;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.interlock.iec104.asdu.Cause;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -21,12 +19,17 @@ import java.util.stream.Stream;
 final class UnsentValues {
     private static final int MAX_OBJECTS = 100_000;
     private static final long NO_VALUE = -1;
-    private static final long MAX_CACHE_LAG_NS = SECONDS.toNanos(10);
     private static final int MAX_RECENT_EVENTS = 16;
 
     private final Long2ObjectMap<Entry> entriesByKey = new Long2ObjectOpenHashMap<>();
 
-    private static final class Entry {
+    private final long maxCacheAgeNs;
+
+    UnsentValues(long maxCacheAgeNs) {
+        this.maxCacheAgeNs = maxCacheAgeNs;
+    }
+
+    private final class Entry {
         long sentValue = NO_VALUE;
         long replyValue = NO_VALUE;
         boolean isPending;
@@ -62,7 +65,7 @@ final class UnsentValues {
             return recentEvents.stream()
                     .anyMatch(event ->
                             (event.value() == NO_VALUE || (event.value() == value && value != latestEventValue))
-                                    && nowNs - event.timeNs() < MAX_CACHE_LAG_NS);
+                                    && nowNs - event.timeNs() < maxCacheAgeNs);
         }
     }
 

@@ -36,7 +36,7 @@ class ScadaLinkTest {
         for (int index = 0; index < EVENTS.size(); index++) {
             buffer.addEntry(new EventBuffer.Entry(parseAsdu(EVENTS.get(index)), index + 1));
         }
-        link = new ScadaLink(new SimulatedWorld(1).startProcess("g1"), new QueueingConnection(), PARAMETERS, buffer);
+        link = new ScadaLink(new SimulatedWorld(1).startProcess("g1"), new QueueingConnection(), PARAMETERS, buffer, 0);
         scada = new LinkLayer(LinkLayer.Role.CONTROLLING, PARAMETERS, link::receiveFrame, 0);
         scada.startTransfer(0);
     }

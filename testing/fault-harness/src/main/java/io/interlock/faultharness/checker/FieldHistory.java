@@ -55,7 +55,7 @@ final class FieldHistory {
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Set<String> iec104Stations;
     private final Set<String> hiddenTravelStations;
-    private final Set<String> cachingStations;
+    private final Set<String> cachingStations = new HashSet<>();
     private final Set<String> cachedReplyStations;
     private final Set<String> batchedReplyStations;
     private final Set<String> slowLinkStations;
@@ -77,7 +77,8 @@ final class FieldHistory {
         this.proofs = proofs;
         iec104Stations = readStations(directory, Set.of());
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
-        cachingStations = readStations(directory, Set.of("STATION_WIDE_CACHE"));
+        cachingStations.addAll(readStations(directory, Set.of("STATION_WIDE_CACHE")));
+        cachingStations.addAll(readStations(directory, Set.of("LAGGING_IMAGE")));
         cachedReplyStations = readStations(directory, Set.of("CACHED_REPLIES"));
         batchedReplyStations = readStations(directory, Set.of("BATCHED_REPLIES"));
         hiddenAcceptanceStations = readStations(directory, Set.of("OPERATE_ON_SELECT", "NO_COMMAND_TERMINATION"));

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Iec104StationDriver implements ProtocolDriver {
     private static final long MAX_HIDDEN_TRAVEL_NS = SECONDS.toNanos(15);
 
-    private static final long CONNECTION_CACHE_LIFETIME_NS = MILLISECONDS.toNanos(700);
-    private static final long STATION_CACHE_LIFETIME_NS = SECONDS.toNanos(5);
-
     private final Station station;
     private final InstantSource wallClock;
     private final Set<OutstationBehavior> behaviors;
@@ -37,7 +34,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
     private final SerialLine outboundLine;
     private final AsduPacker queuedEvents = new AsduPacker();
     private final EventQueue stationEvents = new EventQueue();
-    private final ReplyCache stationCache = new ReplyCache(STATION_CACHE_LIFETIME_NS);
+    private final ReplyCache stationCache;
     private final List<MasterConnection> connections = new ArrayList<>();
     private final Map<Integer, Cancellable> hiddenTravelTimers = new HashMap<>();
     private final List<byte[]> unacknowledgedResponses = new ArrayList<>();
@@ -54,6 +51,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
         this.station = station;
         this.wallClock = wallClock;
         this.behaviors = behaviors;
+        stationCache = createCache();
         image = new ProcessImage(station, addresses, behaviors);
         commands = new CommandResponder(station, addresses, behaviors, wallClock);
         inboundLine = new SerialLine(station.getLoop(), station.getPoints().size());
@@ -66,13 +64,13 @@ public final class Iec104StationDriver implements ProtocolDriver {
                 LinkLayer.FRAMING,
                 () -> hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)
                         ? new MasterConnection(station, this, image, commands, stationEvents, stationCache)
-                        : new MasterConnection(
-                                station,
-                                this,
-                                image,
-                                commands,
-                                new EventQueue(),
-                                new ReplyCache(CONNECTION_CACHE_LIFETIME_NS)));
+                        : new MasterConnection(station, this, image, commands, new EventQueue(), createCache()));
+    }
+
+    private ReplyCache createCache() {
+        return new ReplyCache(
+                MILLISECONDS.toNanos(OutstationBehavior.getCacheAgeMs(behaviors)),
+                hasBehavior(OutstationBehavior.LAGGING_IMAGE));
     }
 
     @Override
@@ -144,9 +142,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
     }
 
     void activateConnection(MasterConnection started) {
-        if (hasBehavior(OutstationBehavior.SINGLE_ACTIVE_CONNECTION)
-                || hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)
-                || hasBehavior(OutstationBehavior.REPEATED_REPLIES)) {
+        if (OutstationBehavior.evictsConnections(behaviors)) {
             connections.stream().filter(other -> !other.equals(started)).forEach(MasterConnection::deactivate);
         }
     }
@@ -177,7 +173,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
         }
         if (!isNoise && hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
             stationCache.cacheValue(pointIndex, previousValue, station.getLoop().getMonotonicTimeNs());
-        } else if (!isNoise && hasBehavior(OutstationBehavior.CACHED_REPLIES)) {
+        } else if (!isNoise && OutstationBehavior.getCacheAgeMs(behaviors) > 0) {
             connections.forEach(connection -> connection.cacheValue(pointIndex, previousValue));
         }
         image.setValue(pointIndex, value);

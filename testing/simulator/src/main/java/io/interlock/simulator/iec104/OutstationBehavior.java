@@ -57,13 +57,33 @@ public enum OutstationBehavior {
     /** Has 1,300 points outside the point list and interrogation group 1. */
     UNLISTED_POINTS,
     /** Has one active connection. After STARTDT it repeats the responses that the previous one left unacknowledged. */
-    REPEATED_REPLIES;
+    REPEATED_REPLIES,
+    /**
+     * Replies with its image of 5 s ago, so that replies show a trip after its reclose. With {@link #STATION_WIDE_CACHE},
+     * that continues on the next connection.
+     */
+    LAGGING_IMAGE;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {
         Map<String, Object> settings = new TreeMap<>();
         behaviors.forEach(behavior -> settings.putAll(behavior.getRequiredSettings()));
+        settings.put("eventQueue", evictsConnections(behaviors) ? "exclusive" : "perConnection");
+        settings.put("maxCacheAgeMs", getCacheAgeMs(behaviors));
         return settings;
+    }
+
+    static boolean evictsConnections(Set<OutstationBehavior> behaviors) {
+        return behaviors.contains(SINGLE_ACTIVE_CONNECTION)
+                || behaviors.contains(STATION_WIDE_CACHE)
+                || behaviors.contains(REPEATED_REPLIES);
+    }
+
+    static int getCacheAgeMs(Set<OutstationBehavior> behaviors) {
+        if (behaviors.contains(STATION_WIDE_CACHE) || behaviors.contains(LAGGING_IMAGE)) {
+            return 5_000;
+        }
+        return behaviors.contains(CACHED_REPLIES) ? 700 : 0;
     }
 
     /** Returns the generated addresses of {@code station} as an outstation with {@code behaviors} has them. */

@@ -3,6 +3,7 @@ package io.interlock.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
@@ -20,9 +21,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,6 +82,56 @@ class Iec104ExecutionTest {
         assertThat(cluster.log.getState().getPointStatus("A.Q8").reading()).isEqualTo(Reading.UNCONFIRMED);
         cluster.runForMs(5_000);
         assertThat(cluster.log.getState().getPointStatus("A.Q8").reading()).isEqualTo(Reading.CLOSED);
+        assertThat(cluster.log.getState().getSupervision().listUnconfirmedEvidence())
+                .isEmpty();
+    }
+
+    /** The first replies after the reclose show CLOSED from before the trip, and later ones show the trip. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, none",
+        "false, gatewayKill",
+        "true, none",
+        "true, gatewayKill",
+        "true, reconnection",
+        "true, totalPowerCut"
+    })
+    void neverReadsATripFromTheCacheAfterItsReclose(boolean hasOneConnection, String fault) {
+        startCluster(
+                OutstationBehavior.LAGGING_IMAGE,
+                hasOneConnection ? OutstationBehavior.STATION_WIDE_CACHE : OutstationBehavior.LAGGING_IMAGE);
+        cluster.runForMs(6_000);
+        cluster.moveDevice("A.FEEDER", ControlMessages.Indication.OPEN);
+        cluster.runForMs(2_000);
+        cluster.moveDevice("A.FEEDER", ControlMessages.Indication.CLOSED);
+        cluster.runForMs(700);
+        assertThat(getReading("A.FEEDER")).isEqualTo(Reading.CLOSED);
+
+        String receiver = getLink().activeGateway();
+        switch (fault) {
+            case "gatewayKill" -> cluster.getGatewayProcess(receiver).kill();
+            case "reconnection" -> cluster.dropStationLinks("A", null);
+            case "totalPowerCut" -> {
+                SimulatedCluster.GATEWAYS.forEach(
+                        id -> cluster.getGatewayProcess(id).kill());
+                cluster.group.getReplicas().forEach(SimulatedReplica::cutPower);
+                cluster.group.getReplicas().forEach(SimulatedReplica::start);
+                cluster.startGateway(receiver);
+            }
+            default -> {}
+        }
+
+        Set<Reading> readings = EnumSet.noneOf(Reading.class);
+        for (int step = 0; step < 1_200; step++) {
+            cluster.runForMs(10);
+            readings.add(getReading("A.FEEDER"));
+        }
+        assertThat(readings).contains(Reading.UNCONFIRMED).doesNotContain(Reading.OPEN);
+        assertThat(getReading("A.FEEDER")).isEqualTo(Reading.CLOSED);
+        assertThat(cluster.log.listChanges(Movement.class))
+                .filteredOn(movement -> movement.device().equals("A.FEEDER"))
+                .map(Movement::action)
+                .containsExactly(Action.OPEN, Action.CLOSE);
         assertThat(cluster.log.getState().getSupervision().listUnconfirmedEvidence())
                 .isEmpty();
     }
@@ -162,6 +215,10 @@ class Iec104ExecutionTest {
                 RuleModes.DEFAULTS,
                 Iec104Field.create(Map.of("A", EnumSet.of(first, others)), directory.resolve("points.csv")));
         cluster.runForMs(2000);
+    }
+
+    private Reading getReading(String point) {
+        return cluster.log.getState().getPointStatus(point).reading();
     }
 
     private StationLink getLink() {

@@ -19,6 +19,7 @@ import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.simulator.recording.FieldEvent;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the recorded causes of a breaker's movements with the field, at each kind of IEC 104 outstation. */
 class MovementCauseSimulationTest {
@@ -88,18 +88,39 @@ class MovementCauseSimulationTest {
 
     /** With the delay, the other gateway's event of the opening reaches the commanding gateway before the confirmation. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 150})
-    void attributesAnOpeningOnlyIfItsGatewayHasNoSlowerLink(int delayMs) {
-        startCluster();
-        String gateway = getActiveGateway();
-        cluster.world.setRouteDelay(
-                (from, to) -> from.equals("A") && to.equals(gateway) ? MILLISECONDS.toNanos(delayMs) : 0);
-        cluster.runForMs(3_000);
+    @CsvSource({
+        "0, shared, PULSE_QUALIFIER",
+        "20, shared, PULSE_QUALIFIER",
+        "150, shared, PULSE_QUALIFIER",
+        "150, perConnection, PULSE_QUALIFIER",
+        "300, shared, DIRECT_EXECUTE",
+        "150, shared, OPERATE_ON_SELECT",
+        "150, perConnection, OPERATE_ON_SELECT",
+        "150, shared, NO_EXECUTE_CONFIRMATION",
+        "150, shared, MIXED_POINT_TYPES",
+        "150, shared, CACHED_REPLIES"
+    })
+    void attributesAnOpeningIfItsGatewayHasTheSlowerLink(int delayMs, String eventQueue, OutstationBehavior behavior) {
+        startCluster(Map.of("eventQueue", eventQueue), behavior);
+        String gateway = delayActiveGateway(delayMs);
         dispatchCommand(Action.CLOSE, 20_000);
         dispatchCommand(Action.OPEN, 8_000);
 
         assertThat(getActiveGateway()).isEqualTo(gateway);
-        assertCompletedCommands(delayMs > 0);
+        assertCompletedCommands(false);
+    }
+
+    /** The trip precedes the execute, but its event reaches the commanding gateway only after that was sent. */
+    @ParameterizedTest
+    @CsvSource({"shared, 1", "shared, 100", "perConnection, 1", "perConnection, 100"})
+    void recordsATripJustBeforeAnOpeningIfItsGatewayHasTheSlowerLink(String eventQueue, int leadMs) {
+        startCluster(Map.of("eventQueue", eventQueue), OutstationBehavior.DIRECT_EXECUTE);
+        delayActiveGateway(150);
+        dispatchCommand(Action.CLOSE, 20_000);
+        tripBreaker(leadMs);
+        dispatchCommand(Action.OPEN, 8_000);
+
+        assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
     }
 
     /** No process has read the confirmation, so a trip beside a lost execute would give the same reports. */
@@ -136,12 +157,27 @@ class MovementCauseSimulationTest {
         return cluster.log.getState().getStationLinks().getFirst().activeGateway();
     }
 
+    private String delayActiveGateway(int delayMs) {
+        String gateway = getActiveGateway();
+        cluster.world.setRouteDelay(
+                (from, to) -> from.equals("A") && to.equals(gateway) ? MILLISECONDS.toNanos(delayMs) : 0);
+        cluster.runForMs(3_000);
+        return gateway;
+    }
+
     private void startCluster(OutstationBehavior... behaviors) {
+        startCluster(Map.of(), behaviors);
+    }
+
+    private void startCluster(Map<String, ?> settings, OutstationBehavior... behaviors) {
+        Map<String, Object> allSettings = new HashMap<>(settings);
+        allSettings.put("requireVerified", false);
         cluster = new SimulatedCluster(
                 1,
                 3,
                 RuleModes.DEFAULTS,
-                Iec104Field.create(Map.of("A", Set.of(behaviors)), directory.resolve("points.csv")));
+                Iec104Field.create(Map.of("A", Set.of(behaviors)), directory.resolve("points.csv"))
+                        .withSettings(allSettings));
         cluster.runForMs(5_000);
     }
 
