@@ -73,7 +73,7 @@ final class StormScene {
         Batches.runInBatches(decisions, this::verifyDecision);
         narrator.printText(String.format(
                 Locale.ROOT,
-                "Replica %s took over from %s. All %,d acknowledged decisions were read back from the log.",
+                "Replica %s took over after the kill -9 of %s. All %,d acknowledged decisions were read back from the log.",
                 session.getStatus().join().leaderId(),
                 oldLeaderId,
                 decisions.size()));
