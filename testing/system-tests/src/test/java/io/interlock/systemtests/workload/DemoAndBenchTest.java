@@ -59,6 +59,40 @@ class DemoAndBenchTest {
         assertThat(report.at("/replicaLoad/longestRequestMs").asDouble()).isPositive();
     }
 
+    /** Asserts no time and no count of failures, which depend on the machine. */
+    @Test
+    void everyKindOfHardTrafficReachesTheCluster() throws IOException {
+        JsonNode report = runBench(
+                Map.of(),
+                0,
+                "--scenario=reclosing,mass_silence,load_shedding,mixed_burst,hot_stations,model_update,consoles",
+                "--command-rate=20",
+                "--burst-size=50",
+                "--burst-interval=6",
+                "--consoles=10",
+                "--pause-leader-after=9");
+
+        assertThat(report.get("episodes").findValuesAsText("name"))
+                .containsExactlyInAnyOrder(
+                        "burst", "burst", "mass silence", "model proposal", "model activation", "pause");
+        assertThat(report.get("episodes").findValues("error")).allMatch(JsonNode::isNull);
+        assertThat(report.at("/latency/reclosing/count").asInt()).isPositive();
+        assertThat(report.at("/latency/burst/count").asInt()).isEqualTo(100);
+        assertThat(report.at("/outcomes/burstOutcomes/DISPATCHED").asInt()).isPositive();
+        assertThat(report.at("/outcomes/burstOutcomes/PERMITTED").asInt()).isPositive();
+        assertThat(report.at("/consoles/streamBytes").asLong()).isPositive();
+        assertThat(report.at("/consoles/reads").fieldNames())
+                .toIterable()
+                .contains("preview", "search", "station view");
+        assertThat(report.at("/consoles/failuresByStatus").fieldNames())
+                .toIterable()
+                .isSubsetOf("429", "503");
+        assertThat(report.at("/timeBreakdown/operators/phases/deciding/maxMs").asDouble())
+                .isPositive();
+        assertThat(report.at("/timeBreakdown/bursts/count").asInt()).isPositive();
+        assertThat(report.at("/timeBreakdown/limit/syncMs").asDouble()).isPositive();
+    }
+
     @Test
     void benchRejectsRestorationOptionWithoutTheScenario() {
         Cli.Result result = Cli.runCommand("bench", "--silent", "50");
