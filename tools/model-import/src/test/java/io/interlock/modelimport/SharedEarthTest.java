@@ -8,7 +8,6 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.modelimport.assembly.ImportWarning;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,12 +191,57 @@ class SharedEarthTest extends ImportTestBase {
                 .addEquipment(className, "F", nodes)
                 .buildXml();
 
-        Switch device = getSwitch(importWithOverlay(xml, ""), "X");
+        assertXmlRefused(xml, "'X'", "'Y'", "kind");
+        assertThat(getSwitch(importWithOverlay(xml, "kind,X,,DISCONNECTOR", "kind,Y,,DISCONNECTOR"), "X"))
+                .extracting(Switch::node2, Switch::kindUnconfirmed)
+                .containsExactly(node, false);
+    }
 
-        KnownBugs.expectFailure(
-                "models-181",
-                () -> assertThat(device.kind() == SwitchKind.EARTHING_SWITCH || device.kindUnconfirmed())
-                        .isTrue());
+    @Test
+    void requiresTheKindOfEachSwitchAtABusbarThatIsNamedLikeTheEarth() {
+        String xml = document.addSwitch("Disconnector", "X", true, "a2", "g")
+                .addSwitch("Disconnector", "Y", true, "g", "a3")
+                .addEquipment("BusbarSection", "C.EarthBar", "g")
+                .buildXml();
+
+        assertXmlRefused(xml, "'X'", "'Y'", "kind");
+    }
+
+    /** The neutral of the transformer T is on the earth bar, directly or through the closed switch N. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Disconnector", "Breaker"})
+    void requiresTheKindOfEachSwitchAtTheNeutralOfALiveTransformer(String classOfN) {
+        addEarthBarWithoutGround("grounded").addEquipment("LinearShuntCompensator", "F", "grounded");
+        if (classOfN.isEmpty()) {
+            document.addEquipment("PowerTransformer", "T", "a3", "grounded");
+        } else {
+            document.addEquipment("PowerTransformer", "T", "a3", "h").addSwitch(classOfN, "N", false, "h", "grounded");
+        }
+
+        assertXmlRefused(document.buildXml(), "'X'", "'Y'", "kind");
+    }
+
+    @Test
+    void acceptsAnEarthingImpedanceOnABusbarThatSuppliesALoad() {
+        String xml = document.addEquipment("PowerTransformer", "T", "a3", "g")
+                .addEquipment("PetersenCoil", "R", "g")
+                .addSwitch("Breaker", "X", false, "g", "h")
+                .addEquipment("EnergyConsumer", "F", "h")
+                .buildXml();
+
+        assertThat(getSwitch(importXml(xml), "X").kindUnconfirmed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"EarthBar", "GND_BUS_1", "Earthing", "Grounding-grid", "Erdung"})
+    void requiresTheKindOfEachSwitchAtOtherNamesOfTheEarth(String node) {
+        String xml = document.addStation("S", node)
+                .addSwitch("Disconnector", "X", true, "a2", node)
+                .addSwitch("Disconnector", "Y", true, node, "a3")
+                .addEquipment("BusbarSection", "bar", node)
+                .buildXml();
+
+        assertXmlRefused(xml, "'X'", "'Y'", "kind");
     }
 
     @ParameterizedTest

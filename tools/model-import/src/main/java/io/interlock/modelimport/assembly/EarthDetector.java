@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Judges whether a node is the earth. Exports lose the class of an earthing switch, the earth behind it, or both, and
@@ -25,15 +27,15 @@ final class EarthDetector {
         DEAD_END,
         /** No switch separates it from an earth. No other equipment proves that it is a conductor. */
         EARTHED_JUNCTION,
-        /** It is named like the earth or has an earthing impedance, may be an earth bar, and was not live. */
+        /** It is named like the earth or has an earthing impedance, and did not evidently carry power. */
         NAMED_JUNCTION,
         /** It holds only disconnectors, and may be either a conductor or the earth. */
         JUNCTION,
         NONE
     }
 
-    private static final Pattern EARTH_NAME =
-            Pattern.compile("(?i)(?<!\\p{L})(ground(ed)?|earth(ed)?|gnd|erde|terre|tierra)[-_ .]?(node)?[-_ .]?\\d*$");
+    private static final Pattern EARTH_NAME = Pattern.compile(
+            "(?i)(?<!\\p{L})((ground|earth)(ed|ing)?|gnd|erde|erdung|terre|tierra)[-_ .]?(node|bar|bus|busbar|grid|mat|point)?[-_ .]?\\d*$");
 
     private static final Set<String> EARTHING_IMPEDANCE_TYPES = Set.of("GroundingImpedance", "PetersenCoil");
 
@@ -58,10 +60,10 @@ final class EarthDetector {
                 network.getEquipment().stream()
                         .flatMap(item ->
                                 item.nodes().stream().filter(node -> isEarthingImpedance(item) || hasEarthName(node)))
-                        .filter(this::mayBeEarthBar)
+                        .filter(node -> !carriesPower(node))
                         .toList(),
                 this::isStrap,
-                this::mayBeEarthBar);
+                node -> !carriesPower(node));
     }
 
     Evidence getEvidence(String node) {
@@ -92,14 +94,26 @@ final class EarthDetector {
         return isEarthed ? Evidence.EARTHED_JUNCTION : Evidence.NAMED_JUNCTION;
     }
 
-    /** A one-terminal earthing switch proves no conductor: it may be a spare whose dead end was taken for its earth side. */
-    private boolean mayBeEarthBar(String node) {
-        return !liveNodes.contains(node)
-                && graph.getConductors(node).stream()
-                        .allMatch(item -> item.role().isSwitch()
-                                || item.role() == EquipmentRole.BUSBAR
-                                || isEarthingImpedance(item)
-                                || isStrap(item));
+    /**
+     * No equipment at a node proves that it is a conductor, because a terminal there may be a neutral. Neither does a live
+     * transformer: the node must also reach a source, or a load and a closed breaker, without passing one.
+     */
+    private boolean carriesPower(String node) {
+        if (!liveNodes.contains(node)) {
+            return false;
+        }
+        List<EquipmentRole> otherRoles = graph
+                .findReachableNodes(
+                        List.of(node), item -> network.isActive(item) && item.role() != EquipmentRole.TRANSFORMER)
+                .stream()
+                .filter(other -> !other.equals(node))
+                .flatMap(other -> graph.getConductors(other).stream())
+                .filter(network::isActive)
+                .map(Equipment::role)
+                .toList();
+        return otherRoles.contains(EquipmentRole.SOURCE)
+                || (otherRoles.contains(EquipmentRole.LOAD)
+                        && otherRoles.stream().anyMatch(EquipmentRole::isLoadBreaking));
     }
 
     private static boolean isEarthingImpedance(Equipment item) {
@@ -119,7 +133,12 @@ final class EarthDetector {
     }
 
     private boolean hasEarthName(String node) {
-        return EARTH_NAME.matcher(network.getNodeName(node)).find();
+        return Stream.concat(
+                        Stream.of(network.getNodeName(node)),
+                        graph.getConductors(node).stream()
+                                .filter(item -> item.role() == EquipmentRole.BUSBAR)
+                                .map(item -> Objects.requireNonNullElse(item.name(), item.id())))
+                .anyMatch(EARTH_NAME.asPredicate());
     }
 
     /** Classifies a node that holds no conductors other than series switches. */
