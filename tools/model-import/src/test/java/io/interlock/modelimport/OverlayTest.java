@@ -174,4 +174,12 @@ class OverlayTest extends ImportTestBase {
                 .extracting(VoltageSensor::id)
                 .containsExactly("TIE#voltage2");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"termnal", "Terminal no", "new_ids", "ids", "clas"})
+    void rejectsAColumnThatResemblesAKnownOne(String column) {
+        Path file = writeFile("overlay.csv", encodeText("setting,value," + column + "\nadd_sensor,,B"));
+
+        assertThatThrownBy(() -> OverlayFiles.readRows(file)).hasMessageContaining('"' + column + '"');
+    }
 }

@@ -6,6 +6,7 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
+import io.interlock.protocol.codec.CsvColumns;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.CsvTable;
 import io.interlock.protocol.codec.CsvTable.Row;
@@ -30,7 +31,7 @@ import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes a {@link PointList} as a spreadsheet table with one row for each point. Other columns are ignored. */
+/** Reads and writes a {@link PointList} as a spreadsheet table with one row for each point. */
 public final class PointListCsv {
     private static final int MAX_FILE_BYTES = 128 << 20;
 
@@ -50,6 +51,18 @@ public final class PointListCsv {
 
     private static final String DIRECT_EXECUTE = "direct_execute";
     private static final String COMMAND_QUALIFIER = "command_qualifier";
+
+    private static final CsvColumns COLUMNS = new CsvColumns(
+            List.of(STATION, POINT, TYPE, COMMON_ADDRESS, ADDRESS),
+            List.of(
+                    OPEN_ADDRESS,
+                    KV_PER_UNIT,
+                    COMMAND_ADDRESS,
+                    SYNCHRONIZE_ADDRESS,
+                    COMMAND_TYPE,
+                    DIRECT_EXECUTE,
+                    COMMAND_QUALIFIER),
+            List.of());
 
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[\\s,;|/+]+");
     private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
@@ -71,11 +84,15 @@ public final class PointListCsv {
         return InvalidInputException.prefixErrors(file.toString(), () -> parseTable(content));
     }
 
+    /** Returns the columns of the valid point list {@code file} that have no effect. */
+    public static List<String> listIgnoredColumns(Path file) {
+        return CsvTable.parse(FileAccess.readBytes(file, MAX_FILE_BYTES), COLUMNS)
+                .ignoredColumns();
+    }
+
     public static PointList parseTable(byte[] content) {
         PointListCsv parser = new PointListCsv();
-        CsvTable.parse(content, List.of(STATION, POINT, TYPE, COMMON_ADDRESS, ADDRESS))
-                .rows()
-                .forEach(parser::addRow);
+        CsvTable.parse(content, COLUMNS).rows().forEach(parser::addRow);
         if (parser.stations.isEmpty()) {
             throw new InvalidInputException("the point list has no row below its header");
         }

@@ -23,6 +23,7 @@ import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PointListTest {
     private static final String TABLE = """
@@ -158,5 +159,35 @@ class PointListTest {
                         "point 'S1.132.L1.Q9' of station 'S1' has no row, so it is always unknown",
                         "point 'S1.132.L1.VT' of station 'S1' has type double, but is a sensor in the model",
                         "station 'X' is not in the model, or has no point there");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "comand_type, command_type",
+        "Commnad Tpye, command_type",
+        "cmd_type, command_type",
+        "Type of command, command_type",
+        "command_type (IEC), command_type",
+        "synchronise_address, synchronize_address",
+        "sync addr, synchronize_address",
+        "kv/unit, kv_per_unit",
+        "direct, direct_execute",
+        "qualifier, command_qualifier",
+        "adress, address"
+    })
+    void rejectsAColumnThatResemblesAKnownOne(String column, String knownColumn) {
+        String table = "station,point,type,common_address,address,command_address,%s\nA,Q0,double,5,1,101,1";
+
+        assertThatThrownBy(() -> parseText(table.formatted(column)))
+                .hasMessageContainingAll("line 1", '"' + column + '"', '"' + knownColumn + '"');
+        assertThat(parseText(table.formatted("#" + column)).countPoints()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ip_address", "section", "status", "unit", "name", "comment", "code", "time", "bay", "ioa"})
+    void ignoresAnUnrelatedColumn(String column) {
+        assertThat(parseText("station,point,type,common_address,address," + column + "\nA,Q0,double,5,1,x")
+                        .countPoints())
+                .isEqualTo(1);
     }
 }

@@ -23,9 +23,9 @@ import org.apache.commons.csv.CSVRecord;
  * determines the separator; title rows above it and empty rows are skipped. Column names are compared by their
  * letters and digits, in any case.
  *
- * @param columns the normalized names in the header
+ * @param ignoredColumns the cells of the header that name no known column
  */
-public record CsvTable(List<String> columns, List<Row> rows) {
+public record CsvTable(List<String> ignoredColumns, List<Row> rows) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 50;
     /** The index of a name that several columns have. Reading it is an error. */
@@ -68,10 +68,10 @@ public record CsvTable(List<String> columns, List<Row> rows) {
         }
     }
 
-    public static CsvTable parse(byte[] content, List<String> requiredColumns) {
+    public static CsvTable parse(byte[] content, CsvColumns knownColumns) {
         String text = decodeText(content);
         List<String> requiredNames =
-                requiredColumns.stream().map(CsvTable::normalizeName).toList();
+                knownColumns.required().stream().map(CsvTable::normalizeName).toList();
         for (int index = 0; index < SEPARATORS.length(); index++) {
             CSVFormat format = CSVFormat.EXCEL
                     .builder()
@@ -81,15 +81,15 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             try {
                 long headerNumber = findHeader(text, format, requiredNames);
                 if (headerNumber > 0) {
-                    return readTable(text, format.builder().setLenientEof(false).get(), headerNumber, requiredNames);
+                    return readTable(text, format.builder().setLenientEof(false).get(), headerNumber, knownColumns);
                 }
             } catch (IOException | UncheckedIOException e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
                 throw new InvalidInputException("invalid CSV: " + cause.getMessage(), e);
             }
         }
-        throw new InvalidInputException(
-                "no header row with the columns %s in the first %d rows".formatted(requiredColumns, MAX_TITLE_ROWS));
+        throw new InvalidInputException("no header row with the columns %s in the first %d rows"
+                .formatted(knownColumns.required(), MAX_TITLE_ROWS));
     }
 
     /** Returns the letters and digits of {@code name} in lower case. */
@@ -121,19 +121,24 @@ public record CsvTable(List<String> columns, List<Row> rows) {
         }
     }
 
-    private static CsvTable readTable(String text, CSVFormat format, long headerNumber, List<String> requiredNames)
+    private static CsvTable readTable(String text, CSVFormat format, long headerNumber, CsvColumns knownColumns)
             throws IOException {
         try (CSVParser parser = CSVParser.parse(text, format)) {
             Iterator<CSVRecord> records = parser.iterator();
             for (long number = 1; number < headerNumber; number++) {
                 records.next();
             }
-            List<String> columns = normalizeNames(records.next());
+            CSVRecord headerRecord = records.next();
+            List<String> header = headerRecord.stream().map(CsvTable::trimCell).toList();
+            knownColumns.findMisspelling(header).ifPresent(cause -> {
+                throw new InvalidInputException("line " + parser.getCurrentLineNumber() + ": " + cause);
+            });
+            List<String> columns = normalizeNames(headerRecord);
             Map<String, Integer> indexByColumn = new HashMap<>();
             for (int index = 0; index < columns.size(); index++) {
                 indexByColumn.merge(columns.get(index), index, (first, second) -> AMBIGUOUS_INDEX);
             }
-            requiredNames.forEach(name -> findColumnIndex(indexByColumn, name));
+            knownColumns.required().forEach(name -> findColumnIndex(indexByColumn, normalizeName(name)));
             List<Row> rows = new ArrayList<>();
             while (records.hasNext()) {
                 List<String> cells =
@@ -147,7 +152,7 @@ public record CsvTable(List<String> columns, List<Row> rows) {
                     rows.add(row);
                 }
             }
-            return new CsvTable(columns, List.copyOf(rows));
+            return new CsvTable(knownColumns.listUnknownColumns(header), List.copyOf(rows));
         }
     }
 

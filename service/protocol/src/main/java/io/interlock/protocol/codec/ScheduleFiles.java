@@ -24,6 +24,8 @@ public final class ScheduleFiles {
     private static final List<String> NOTE_COLUMNS =
             List.of("note", "notes", "comment", "comments", "remark", "remarks", "description");
     private static final List<String> SYNCHRONIZE_COLUMNS = List.of("synchronize", "synchronise", "sync");
+    private static final CsvColumns COLUMNS =
+            new CsvColumns(List.of("device", "action"), SYNCHRONIZE_COLUMNS, NOTE_COLUMNS);
 
     private ScheduleFiles() {}
 
@@ -44,9 +46,7 @@ public final class ScheduleFiles {
         }
         if (json == null) {
             return new Schedule(
-                    ScheduleFooter.removeFooter(CsvTable.parse(content, List.of("device", "action"))
-                                    .rows())
-                            .stream()
+                    ScheduleFooter.removeFooter(CsvTable.parse(content, COLUMNS).rows()).stream()
                             .map(ScheduleFiles::parseStep)
                             .toList());
         }

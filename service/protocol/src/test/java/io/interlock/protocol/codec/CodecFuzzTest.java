@@ -25,6 +25,7 @@ class CodecFuzzTest {
     void rejectsMutatedCsv() {
         fuzzDecoder(
                 "Title\ndevice;action\n\"Q;1\";OPEN\r\nQ2;CLOSE\n".getBytes(UTF_8),
-                bytes -> CsvTable.parse(bytes, List.of("device", "action")));
+                bytes -> CsvTable.parse(
+                        bytes, new CsvColumns(List.of("device", "action"), List.of("synchronize"), List.of("note"))));
     }
 }

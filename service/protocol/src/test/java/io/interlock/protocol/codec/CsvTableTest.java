@@ -44,6 +44,12 @@ class CsvTableTest {
     }
 
     private static CsvTable parseTable(String text) {
-        return CsvTable.parse(text.getBytes(UTF_8), List.of("deviceId", "action"));
+        return CsvTable.parse(
+                text.getBytes(UTF_8), new CsvColumns(List.of("deviceId", "action"), List.of(), List.of()));
+    }
+
+    @Test
+    void listsTheIgnoredColumns() {
+        assertThat(parseTable("Bay,deviceId,,# remark,action").ignoredColumns()).containsExactly("Bay");
     }
 }

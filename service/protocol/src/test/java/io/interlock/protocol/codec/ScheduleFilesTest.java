@@ -98,4 +98,17 @@ class ScheduleFilesTest {
     private static Schedule parseText(String text) {
         return ScheduleFiles.parseSchedule(text.getBytes(UTF_8));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"syncronize", "synchronized", "Synch", "synchro", "Sync check", "ntoe", "coments"})
+    void rejectsAColumnThatResemblesAKnownOne(String column) {
+        assertThatThrownBy(() -> parseText("device,action," + column + "\nQ0,close,yes"))
+                .hasMessageContaining('"' + column + '"');
+    }
+
+    @Test
+    void ignoresUnrelatedColumns() {
+        assertThat(parseText("No,Date,Section,Device,Device name,Action,Command,Description of work\n1,,,Q0,,open,,"))
+                .isEqualTo(new Schedule(List.of(new ScheduleStep("Q0", Action.OPEN, false, null))));
+    }
 }

@@ -54,6 +54,8 @@ public final class PointListCommand implements Subcommand {
         PointList pointList = PointListCsv.readFile(pointListFile);
         List<Finding> findings = PointListValidator.validatePointList(pointList, readValidModel(modelFile));
         PrintWriter output = specification.commandLine().getOut();
+        PointListCsv.listIgnoredColumns(pointListFile)
+                .forEach(column -> output.println("note: the column \"" + column + "\" is ignored"));
         findings.forEach(finding -> output.println((finding.isError() ? "error: " : "warning: ") + finding.message()));
         long errorCount = findings.stream().filter(Finding::isError).count();
         output.println(describeSize(pointList) + ": " + errorCount + " error(s), " + (findings.size() - errorCount)

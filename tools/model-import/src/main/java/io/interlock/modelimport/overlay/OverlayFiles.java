@@ -20,7 +20,7 @@ public final class OverlayFiles {
     public static List<OverlayRow> readRows(Path file) {
         byte[] content = FileAccess.readBytes(file, MAX_BYTES);
         try {
-            return CsvTable.parse(content, List.of("setting", "value")).rows().stream()
+            return CsvTable.parse(content, OverlayRow.COLUMNS).rows().stream()
                     .filter(row -> !row.get("value").isEmpty())
                     .map(OverlayRow::parseRow)
                     .toList();

@@ -2,6 +2,7 @@ package io.interlock.modelimport.overlay;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.protocol.codec.CsvColumns;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.CsvTable;
 import java.util.Arrays;
@@ -17,6 +18,9 @@ import java.util.Locale;
  */
 public record OverlayRow(
         long lineNumber, Setting setting, String id, String className, String value, String terminal, String newId) {
+    static final CsvColumns COLUMNS =
+            new CsvColumns(List.of("setting", "value"), List.of("id", "class", "terminal", "new_id"), List.of());
+
     static OverlayRow parseRow(CsvTable.Row row) {
         Setting setting = parseConstant(row, "setting", Setting.values());
         String id = CsvRows.unescapeCell(row.get("id"));
