@@ -52,7 +52,8 @@ public final class ClusterInitializer {
         }
         rules.validateScopes(GridModel.compile(model));
         CertificateIssuer issuer = CertificateIssuer.create(directory.getAuthorityDirectory());
-        deployment.replicas().forEach(replica -> writeReplica(replica, issuer));
+        long clusterId = System.currentTimeMillis();
+        deployment.replicas().forEach(replica -> writeReplica(replica, issuer, clusterId));
         deployment.gateways().forEach(gateway -> writeGateway(gateway, issuer));
         writeField(issuer);
         Json.writeSecret(directory.getTokenFile(), users.createTokenFile());
@@ -100,7 +101,7 @@ public final class ClusterInitializer {
                 SimulatedField.assignGateways(deployment, model));
     }
 
-    private void writeReplica(Host replica, CertificateIssuer issuer) {
+    private void writeReplica(Host replica, CertificateIssuer issuer, long clusterId) {
         Identity identity = new Identity(Identity.Role.REPLICA, replica.id());
         TlsFiles tls = TlsFiles.locate(TLS_DIRECTORY, identity);
         List<String> urls = listReplicaUrls();
@@ -121,7 +122,8 @@ public final class ClusterInitializer {
                 null,
                 null,
                 null,
-                null);
+                null,
+                clusterId);
         Path file = directory.getReplicaFile(replica);
         Json.write(file, configuration);
         JvmOptions.writeForReplica(file, deployment, model);

@@ -14,14 +14,18 @@ import io.interlock.replica.archiving.ArchiveSalvager;
 import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.replication.storage.StoredState;
+import io.interlock.server.process.ClusterIdFile;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Starts a new cluster incarnation when the majority's disks are lost. The incarnation is the wall time, because a
@@ -46,26 +50,36 @@ public final class ClusterRecovery {
                         "the peers of %s are %s, but the configuration files are those of %s; restore all replicas in one command, and delete a removed replica from peers"
                                 .formatted(replica.id(), replica.peers().keySet(), members.keySet()));
             }
-            if (Files.exists(replica.dataDirectory())) {
-                throw new InvalidInputException(replica.dataDirectory()
-                        + " exists; move it away first, because it may hold newer decisions than the backup");
+            if (hasContent(replica.dataDirectory())) {
+                throw new InvalidInputException(
+                        replica.dataDirectory()
+                                + " is not empty; move its content away first, because it may hold newer decisions than the backup");
             }
         }
         long incarnation = System.currentTimeMillis();
         for (ReplicaConfiguration replica : replicas) {
             byte[] snapshot = restoreArchive(backupFile, replica.dataDirectory());
+            // An audit requires both stores.
+            ReplicaStores.openHistory(replica.dataDirectory(), Duration.ofDays(1), Long.MAX_VALUE)
+                    .close();
+            ClusterIdFile.verifyOrCreate(replica);
             ReplicatedLogs.bootstrap(replica.createLogStorage(), replica.id(), incarnation, members, snapshot);
         }
         return incarnation;
     }
 
-    /** Returns the log of the stopped {@code replica}. */
-    public static StoredState inspectLog(ReplicaConfiguration replica) {
-        return ReplicatedLogs.inspectLog(replica.createLogStorage());
+    /** Reports the logs of the stopped {@code replica} and the reachable ones, and throws unless it is the one to recover. */
+    public static void checkSurvivor(ReplicaConfiguration replica, Consumer<String> reporter) {
+        StoredState log = ReplicatedLogs.inspectLog(replica.createLogStorage());
+        ClusterIdFile.verifyOrCreate(replica);
+        SurvivorSurvey survey = SurvivorSurvey.surveyReplicas(replica, log);
+        survey.describeLogs().forEach(reporter);
+        survey.requireLatestLog();
+        checkArchive(replica, log);
     }
 
     /** Throws unless {@code replica} holds every archive entry before its {@code log}, and so can start without a peer. */
-    public static void checkArchive(ReplicaConfiguration replica, StoredState log) {
+    private static void checkArchive(ReplicaConfiguration replica, StoredState log) {
         byte[] state = log.getSnapshot().applicationState();
         if (state == null) {
             return;
@@ -88,11 +102,20 @@ public final class ClusterRecovery {
     }
 
     /** Makes the stopped {@code replica} the only member, and returns the incarnation. */
-    public static long forceRecovery(ReplicaConfiguration replica) {
-        checkArchive(replica, inspectLog(replica));
+    public static long forceRecovery(ReplicaConfiguration replica, Consumer<String> reporter) {
+        checkSurvivor(replica, reporter);
         long incarnation = System.currentTimeMillis();
         ReplicatedLogs.forceRecovery(replica.createLogStorage(), incarnation);
         return incarnation;
+    }
+
+    /** A data directory may be a mount point, which cannot be moved away. */
+    private static boolean hasContent(Path directory) {
+        try (Stream<Path> paths = Files.exists(directory) ? Files.list(directory) : Stream.empty()) {
+            return paths.anyMatch(path -> !path.endsWith("lost+found"));
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot list " + directory + ": " + FileAccess.describeError(e), e);
+        }
     }
 
     private static byte[] restoreArchive(Path backupFile, Path dataDirectory) {
@@ -102,7 +125,7 @@ public final class ClusterRecovery {
         } catch (IOException e) {
             throw new InvalidInputException("cannot read " + backupFile + ": " + FileAccess.describeError(e), e);
         } catch (InvalidInputException e) {
-            FileAccess.deleteRecursively(dataDirectory);
+            FileAccess.deleteRecursively(dataDirectory.resolve(Archive.DIRECTORY_NAME));
             throw e;
         }
     }

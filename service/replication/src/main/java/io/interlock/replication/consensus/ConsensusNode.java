@@ -227,10 +227,14 @@ final class ConsensusNode implements PeerListener {
     }
 
     @Override
-    public void onLaterIncarnation(String replicaId, long incarnation) {
-        HardState state = durableLog.getHardState();
-        if (state.term() == 0) { // No leader has contacted this empty replica, so it belongs to no history yet.
+    public boolean isIncarnationActive() {
+        return raft.getLeader() != null || raft.getMembership().voters().equals(List.of(raft.getSelf()));
+    }
 
+    @Override
+    public void onIncarnationReplaced(String replicaId, long incarnation) {
+        HardState state = durableLog.getHardState();
+        if (state.term() == 0) {
             handleEvent(() -> durableLog.setHardState(state.withIncarnation(incarnation)));
         } else {
             failures.reportFailure(

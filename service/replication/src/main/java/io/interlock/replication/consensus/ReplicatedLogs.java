@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Creates replicated logs, and performs the administration that needs a stopped replica. */
@@ -99,6 +100,15 @@ public final class ReplicatedLogs {
         StoredState[] result = new StoredState[1];
         runLocked(storage, () -> result[0] = readRecoverableState(storage));
         return result[0];
+    }
+
+    /** Returns the incarnation of the log in {@code storage}, unless that is empty, corrupt or in use. */
+    public static OptionalLong findIncarnation(Storage storage) {
+        try {
+            return OptionalLong.of(inspectLog(storage).getHardState().incarnation());
+        } catch (UncheckedIOException failure) {
+            return OptionalLong.empty(); // Opening the log reports it.
+        }
     }
 
     /** Returns the application state of the newest snapshot, or null. It takes no lock, so use the result only as a hint. */

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link ReplicationStatus} of a running replica. */
@@ -34,7 +36,11 @@ record StatusReporter(
                 raft.getTerm(),
                 leader == null ? null : leader.replicaId(),
                 unreadiness.isEmpty(),
-                unreadiness.isEmpty() ? describeMembershipChange() : unreadiness,
+                Stream.of(
+                                unreadiness.isEmpty() ? describeMembershipChange() : unreadiness,
+                                network.describeIncarnationMismatches())
+                        .filter(detail -> !detail.isEmpty())
+                        .collect(Collectors.joining("; ")),
                 raft.getLog().getLastTerm(),
                 raft.getLog().getLastIndex(),
                 raft.getCommitIndex(),

@@ -130,7 +130,7 @@ final class PeerConnection implements ConnectionHandler {
             channel = hello.channel();
             sendHello();
         }
-        if (!network.checkIncarnation(identity.id(), hello.incarnation())) {
+        if (!network.checkIncarnation(identity.id(), hello)) {
             close("the peer belongs to incarnation " + hello.incarnation());
         } else if (peer == null) {
             peer = network.attachConnection(identity.id(), hello, openConnection, dialedAddress);

@@ -23,9 +23,16 @@ sealed interface PeerFrame {
      * Identifies the sending process. It is the first frame in each direction, and is repeated as a keepalive.
      *
      * @param address the sender's address in its own configuration, or empty if unknown
+     * @param isActive whether the sender knows a leader, or is the only voter
      */
     record Hello(
-            Channel channel, long incarnation, long diskId, long bootNonce, LogPosition lastPosition, String address)
+            Channel channel,
+            long incarnation,
+            long diskId,
+            long bootNonce,
+            LogPosition lastPosition,
+            String address,
+            boolean isActive)
             implements PeerFrame {}
 
     /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
@@ -49,7 +56,8 @@ sealed interface PeerFrame {
                         .writeLong(hello.bootNonce())
                         .writeBoolean(true)
                         .writePosition(hello.lastPosition())
-                        .writeString(hello.address());
+                        .writeString(hello.address())
+                        .writeBoolean(hello.isActive());
             case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
             case Consensus consensus ->
                 ConsensusMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
@@ -88,6 +96,14 @@ sealed interface PeerFrame {
         if (!input.hasRemaining() || !input.readBoolean() || !input.hasRemaining()) {
             throw new CorruptDataException("the peer runs a release before 4.0.0; upgrade it to 4.0.0 first");
         }
-        return new Hello(channel, incarnation, diskId, bootNonce, input.readPosition(), input.readString());
+        return new Hello(
+                channel,
+                incarnation,
+                diskId,
+                bootNonce,
+                input.readPosition(),
+                input.readString(),
+                // Release 4.0.0 does not send it.
+                !input.hasRemaining() || input.readBoolean());
     }
 }

@@ -12,6 +12,9 @@ public interface PeerListener {
 
     void onPayload(Peer peer, PayloadKind kind, ChunkedPayload payload);
 
-    /** Reports that {@code replicaId} belongs to a later {@code incarnation} than this replica, which may have none. */
-    void onLaterIncarnation(String replicaId, long incarnation);
+    /** Reports that the {@code incarnation} of {@code replicaId} replaces that of this replica, which may have none. */
+    void onIncarnationReplaced(String replicaId, long incarnation);
+
+    /** Returns whether this replica knows a leader, or is the only voter. */
+    boolean isIncarnationActive();
 }

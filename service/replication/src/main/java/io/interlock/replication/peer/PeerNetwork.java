@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps a {@link Peer} session with every reachable replica of the same incarnation. */
 public final class PeerNetwork {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
-    private static final Framing FRAMING = Framing.ofLengthPrefix(4 << 20);
+    static final Framing FRAMING = Framing.ofLengthPrefix(4 << 20);
     private static final int UNREGISTERED_HOST_DIAL_COUNT = 5;
 
     private record DialTarget(String replicaId, String address, PeerFrame.Channel channel) {}
@@ -39,6 +39,7 @@ public final class PeerNetwork {
     private final Supplier<LogPosition> lastPosition;
     private final long bootNonce;
     private final PeerListener listener;
+    private final IncarnationFilter incarnations;
     private final Map<String, Peer> peers = new TreeMap<>();
     private final List<PeerConnection> connections = new ArrayList<>();
     private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
@@ -65,6 +66,7 @@ public final class PeerNetwork {
         this.lastPosition = lastPosition;
         this.bootNonce = bootNonce;
         this.listener = listener;
+        this.incarnations = new IncarnationFilter(hardState);
         this.addresses = settings.seedAddresses();
     }
 
@@ -123,6 +125,7 @@ public final class PeerNetwork {
     }
 
     public void onTick() {
+        incarnations.onTick();
         connections.removeIf(PeerConnection::isClosed);
         connections.forEach(PeerConnection::onTick);
         peers.values().forEach(Peer::onTick);
@@ -144,18 +147,23 @@ public final class PeerNetwork {
                 state.self().diskId(),
                 bootNonce,
                 lastPosition.get(),
-                settings.seedAddresses().getOrDefault(settings.replicaId(), ""));
+                settings.seedAddresses().getOrDefault(settings.replicaId(), ""),
+                listener.isIncarnationActive());
     }
 
-    /** Returns whether this replica may exchange messages with a replica of {@code incarnation}. */
-    boolean checkIncarnation(String replicaId, long incarnation) {
-        if (incarnation > hardState.get().incarnation()) {
-            listener.onLaterIncarnation(replicaId, incarnation);
+    /** Returns whether this replica may exchange messages with the sender of {@code hello}. */
+    boolean checkIncarnation(String replicaId, PeerFrame.Hello hello) {
+        if (incarnations.isReplacedBy(hello)) {
+            listener.onIncarnationReplaced(replicaId, hello.incarnation());
             // The open sessions were checked against the previous incarnation.
             List.copyOf(peers.values()).forEach(peer -> closePeer(peer, "the incarnation changed"));
         }
-        return incarnation == HardState.NO_INCARNATION
-                || incarnation == hardState.get().incarnation();
+        return incarnations.acceptHello(replicaId, hello);
+    }
+
+    /** Names the replicas that were recently rejected for their incarnation, or returns an empty text. */
+    public String describeIncarnationMismatches() {
+        return incarnations.describeMismatches();
     }
 
     /** Adds {@code connection} to its session, or returns null if a different live process has {@code replicaId}. */

@@ -69,14 +69,14 @@ class PeerFrameTest {
                 .hasMessageStartingWith("entry 7 of term 1 cannot follow entry 5");
     }
 
-    /** Release 1.0.0 ends its hello 17 bytes earlier, and releases up to 3.1.0 16. */
+    /** The hello of release 1.0.0 has 30 bytes, and that of releases up to 3.1.0 has 31. */
     @ParameterizedTest
-    @ValueSource(ints = {16, 17})
-    void rejectsTheHelloOfAReleaseBeforeVersion4(int missingByteCount) {
-        byte[] bytes =
-                PeerFrame.encodeFrame(new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, ""));
+    @ValueSource(ints = {30, 31})
+    void rejectsTheHelloOfAReleaseBeforeVersion4(int byteCount) {
+        byte[] bytes = PeerFrame.encodeFrame(
+                new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, "", true));
 
-        assertThatThrownBy(() -> PeerFrame.decodeFrame(Arrays.copyOf(bytes, bytes.length - missingByteCount)))
+        assertThatThrownBy(() -> PeerFrame.decodeFrame(Arrays.copyOf(bytes, byteCount)))
                 .hasMessageContaining("release before 4.0.0");
     }
 
@@ -119,7 +119,8 @@ class PeerFrameTest {
                         random.nextLong(),
                         random.nextLong(),
                         new LogPosition(term, index),
-                        "host:1"),
+                        "host:1",
+                        random.nextBoolean()),
                 new PeerFrame.Copy(index, bytes),
                 new PeerFrame.Chunk(PayloadKind.values()[random.nextInt(2)], term, bytes));
         return Stream.concat(messages.map(PeerFrame.Consensus::new), otherFrames)

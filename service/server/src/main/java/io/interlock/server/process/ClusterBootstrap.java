@@ -25,6 +25,7 @@ public final class ClusterBootstrap {
         byte[] snapshot = ReplicaSnapshot.encodeInitialSnapshot(
                 new EntryContent.Bootstrap(incarnation, ModelCodec.encodeModel(model), rules, accounts), incarnation);
         for (ReplicaConfiguration replica : replicas) {
+            ClusterIdFile.verifyOrCreate(replica);
             ReplicatedLogs.bootstrap(replica.createLogStorage(), replica.id(), incarnation, replica.peers(), snapshot);
         }
     }

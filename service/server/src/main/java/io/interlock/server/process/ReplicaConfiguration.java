@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotIntervalEntries the number of log entries between snapshots
  * @param historyRetentionHours how long the telemetry that replays past decisions is kept
  * @param historyMaxMegabytes the disk space of that telemetry, beyond which its oldest part is deleted early
+ * @param clusterId the id that the data directory must have; see {@link ClusterIdFile}
  */
 public record ReplicaConfiguration(
         String id,
@@ -44,7 +45,8 @@ public record ReplicaConfiguration(
         @Nullable Double liveVoltagePercent,
         @Nullable Integer snapshotIntervalEntries,
         @Nullable Integer historyRetentionHours,
-        @Nullable Integer historyMaxMegabytes) {
+        @Nullable Integer historyMaxMegabytes,
+        @Nullable Long clusterId) {
     private static final int DEFAULT_HISTORY_RETENTION_HOURS = 720;
     private static final long DEFAULT_HISTORY_MAX_BYTES = 125_000_000_000L;
 
@@ -80,6 +82,7 @@ public record ReplicaConfiguration(
                 peers,
                 gatewayAddress,
                 http,
+                null,
                 null,
                 null,
                 null,

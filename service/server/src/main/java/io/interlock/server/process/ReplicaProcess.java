@@ -130,6 +130,7 @@ public final class ReplicaProcess implements AutoCloseable {
     }
 
     private void startServices(ReplicaConfiguration configuration) {
+        ClusterIdFile.verifyOrCreate(configuration);
         if (Files.exists(divergenceMarker)) {
             throw new InvalidInputException("the log has diverged from that of the cluster; see " + divergenceMarker);
         }

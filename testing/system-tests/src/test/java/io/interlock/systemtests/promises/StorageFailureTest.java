@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -58,6 +59,29 @@ class StorageFailureTest {
     }
 
     @Test
+    void refusesForcedRecoveryWhileAReachableReplicaHasALeaderOrALaterLog() {
+        try (TestCluster cluster = startCluster()) {
+            cluster.getProcess("r1").kill();
+            cluster.openSession("operator1")
+                    .requestPermit("F.spare1", Action.CLOSE)
+                    .join();
+            Object[] arguments = {"recover", "--config", directory.resolve("r1/replica.json"), "--accept-data-loss"};
+
+            Cli.Result besideLeader = Cli.runCommand(arguments);
+            cluster.getProcess("r3").kill();
+            waitUntil(() ->
+                    cluster.openSession("operator1", "r2").getStatus().join().leaderId() == null);
+            Cli.Result besideSurvivor = Cli.runCommand(arguments);
+
+            assertThat(List.of(besideLeader.exitCode(), besideSurvivor.exitCode()))
+                    .containsOnly(2);
+            assertThat(besideLeader.output()).contains("has a leader");
+            assertThat(besideSurvivor.output()).contains("r2 has a later log than r1", "r3 was not compared");
+            assertThat(cluster.getProcess("r2").isAlive()).isTrue();
+        }
+    }
+
+    @Test
     void refusesForcedRecoveryUntilTheSurvivorHasACompleteArchive() throws IOException {
         try (TestCluster cluster = startCluster()) {
             Decision decision = cluster.openSession("operator1")
@@ -79,12 +103,16 @@ class StorageFailureTest {
             ObjectNode oldest = (ObjectNode) Json.read(directory.resolve("r2/replica.json"), JsonNode.class);
             ((ObjectNode) oldest.get("peers")).remove("r3");
             Files.write(directory.resolve("r2/replica.json"), Json.write(oldest));
+            // A mount point exists, and is not empty.
+            Files.createDirectories(directory.resolve("r3/data/lost+found"));
             // After a restore, only the archive holds the decision.
             ClusterRecovery.restoreBackup(
                     backupFile,
                     cluster.getReplicaIds().stream()
                             .map(id -> Json.read(directory.resolve(id + "/replica.json"), ReplicaConfiguration.class))
                             .toList());
+            assertThat(Cli.runSuccessfully("audit", "verify", "--data", directory.resolve("r3/data")))
+                    .contains("1 archived", "Mismatches: 0");
             FileAccess.deleteRecursively(directory.resolve("r1/data/archive"));
             Object[] arguments = {"recover", "--config", directory.resolve("r1/replica.json"), "--accept-data-loss"};
 

@@ -5,7 +5,6 @@ import io.interlock.cli.Subcommand;
 import io.interlock.core.InvalidInputException;
 import io.interlock.deployment.ClusterRecovery;
 import io.interlock.protocol.codec.Json;
-import io.interlock.replication.storage.StoredState;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -32,26 +31,22 @@ public final class RecoverCommand implements Subcommand {
     @Option(
             names = "--dry-run",
             description =
-                    "Print where the log ends and check the archive, without changing them. Recover the survivor with the highest incarnation, then term, then index.")
+                    "Compare the log with those of the running replicas and check the archive, without changing them.")
     boolean isDryRun;
 
     @Override
     public Integer call() {
         if (isDryRun) {
-            ReplicaConfiguration replica = Json.read(configurationFile, ReplicaConfiguration.class);
-            StoredState log = ClusterRecovery.inspectLog(replica);
-            System.out.println("The log of " + replica.id() + " ends at incarnation "
-                    + log.getHardState().incarnation() + ", term "
-                    + log.getLastPosition().term() + ", index "
-                    + log.getLastPosition().index() + ".");
-            ClusterRecovery.checkArchive(replica, log);
+            ClusterRecovery.checkSurvivor(
+                    Json.read(configurationFile, ReplicaConfiguration.class), System.out::println);
             return 0;
         }
         if (!isConfirmed) {
             throw new InvalidInputException(
-                    "decisions that only other replicas hold would be lost; stop all replicas, find the survivor with the latest log with --dry-run, then pass --accept-data-loss");
+                    "decisions that only other replicas hold would be lost; keep the other survivors running, compare their logs with --dry-run, then pass --accept-data-loss");
         }
-        long incarnation = ClusterRecovery.forceRecovery(Json.read(configurationFile, ReplicaConfiguration.class));
+        long incarnation = ClusterRecovery.forceRecovery(
+                Json.read(configurationFile, ReplicaConfiguration.class), System.out::println);
         System.out.println(
                 "Recovered as incarnation " + incarnation
                         + ". Start this replica, then the others with empty data directories. Move their old ones away and keep them.");
