@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  *
  * @param stateLoop orders and decides; it must be the application loop of {@code log}
  * @param gatewayLoop owns the sockets of the gateways
- * @param committedExecutor applies committed entries, and copies and queries their state
+ * @param committedExecutor applies or archives committed entries, and runs the short queries of their state
  * @param encoderExecutor encodes the leader's entries and responses; it must run its tasks in order, one at a time
  * @param backgroundExecutor archives, encodes snapshots and compiles models
  * @param queryExecutor runs the users' heavy queries

@@ -53,8 +53,8 @@ public interface ReplicaService {
     <T> CompletableFuture<T> queryState(String user, Consistency consistency, Function<InterlockState, T> query);
 
     /**
-     * Runs {@code query} on a worker thread with exclusive use of a copy of the state, for colorings, schedules and
-     * plans. Later queries reuse the copy, so {@code query} must neither apply entries to it nor retain it. Linearizable.
+     * Runs {@code query} on a worker thread, on a committed version, for colorings, schedules and plans. Later queries reuse
+     * the argument and its indexes, so {@code query} must not retain it. Linearizable.
      */
     <T> CompletableFuture<T> queryStateCopy(String user, QueryClass queryClass, Function<InterlockState, T> query);
 

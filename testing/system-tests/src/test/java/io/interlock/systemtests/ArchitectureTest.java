@@ -14,6 +14,9 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Kernel;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateWriter;
+import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.http.SampleDecision;
 import java.time.Instant;
 import java.util.List;
@@ -78,6 +81,21 @@ class ArchitectureTest {
                     .allMatch(
                             call -> call.getOrigin().getRawParameterTypes().contains(CLASSES.get(Authorization.class)));
         }
+    }
+
+    /** A replay of stored history needs no version of each entry. */
+    @Test
+    void onlyTheStateWriterAndReplaysApplyEntries() {
+        assertThat(CLASSES.get(InterlockState.class)
+                        .getMethod("applyEntry", LogEntry.class, long.class)
+                        .getCallsOfSelf())
+                .extracting(call -> call.getOriginOwner().getSimpleName())
+                .containsOnly("StateWriter", "HistoryReplayer");
+        assertThat(CLASSES.get(StateWriter.class)
+                        .getMethod("applyEntry", LogEntry.class, long.class)
+                        .getCallsOfSelf())
+                .extracting(call -> call.getOriginOwner().getSimpleName())
+                .containsOnly("Decider", "CommittedState");
     }
 
     @Test

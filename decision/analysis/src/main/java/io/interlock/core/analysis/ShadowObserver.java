@@ -18,6 +18,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -31,8 +32,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the log on its own copy of the state, and checks each movement at a station in shadow mode as a command. It
- * may therefore run on any thread, at any distance behind the log.
+ * Checks each movement at a station in shadow mode as a command, on the version before it. It may run on any thread, at
+ * any distance behind the log.
  */
 public final class ShadowObserver {
     /** Exceeds the number of changes in one entry. */
@@ -57,21 +58,29 @@ public final class ShadowObserver {
 
     private record Arrival(int device, int indexInEntry, Departure departure) {}
 
-    /** Creates an observer that owns {@code state}. */
+    /** Creates an observer that owns {@code state}, and moves it to the versions that it reads. */
     public ShadowObserver(InterlockState state) {
         this.state = state;
     }
 
-    /** Applies the next {@code entry}. The movements that start in it beyond {@code maxCheckCount} stay unobserved. */
-    public List<Result> applyEntry(LogEntry entry, int maxCheckCount) {
-        EntryScan scan = new EntryScan(maxCheckCount);
-        if (entry.content() instanceof EntryContent.Telemetry telemetry) {
-            telemetry.reports().stream()
-                    .filter(report -> report.hasData()
-                            && state.getSupervision().getPilot().isShadow(report.station()))
-                    .forEach(scan::scanReport);
+    /** Returns false if {@link #observeEntry} would ignore {@code entry}. */
+    public static boolean mayReportMovement(LogEntry entry) {
+        return entry.content() instanceof EntryContent.Telemetry telemetry
+                && telemetry.reports().stream().anyMatch(StationReport::hasData);
+    }
+
+    /** Takes the next entry. The movements that start in it beyond {@code maxCheckCount} stay unobserved. */
+    public List<Result> observeEntry(AppliedEntry applied, int maxCheckCount) {
+        if (!(applied.entry().content() instanceof EntryContent.Telemetry telemetry)) {
+            return List.of();
         }
-        state.applyEntry(entry, entry.term());
+        state.moveToVersion(applied.predecessor());
+        EntryScan scan = new EntryScan(maxCheckCount);
+        telemetry.reports().stream()
+                .filter(report ->
+                        report.hasData() && state.getSupervision().getPilot().isShadow(report.station()))
+                .forEach(scan::scanReport);
+        state.moveToVersion(applied.successor());
         return scan.arrivals.stream().map(this::createResult).toList();
     }
 

@@ -29,6 +29,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.testing.KnownBugs;
 import java.util.List;
@@ -340,6 +341,7 @@ class CommissioningTest {
     void observesAMovementAfterAnUnknownReadingAtItsFirstReport(String unknownValues, long delayMs, String values) {
         declareSetup("g1", true, true);
         ShadowObserver observer = new ShadowObserver(interlock.getState().copy());
+        StateWriter follower = new StateWriter(interlock.getState().copy());
         long startVersion = interlock.getState().getVersion();
         interlock.changePoint("Q0", PointValue.OPEN);
         Stream.of(unknownValues.split(" ")).forEach(value -> interlock.changePoint("Q9", PointValue.valueOf(value)));
@@ -351,7 +353,7 @@ class CommissioningTest {
 
         Observation observation = interlock.getEntries().stream()
                 .skip(startVersion)
-                .flatMap(entry -> observer.applyEntry(entry, 100).stream())
+                .flatMap(entry -> observer.observeEntry(follower.applyEntry(entry, entry.term()), 100).stream())
                 .toList()
                 .getLast()
                 .observation();
@@ -399,6 +401,7 @@ class CommissioningTest {
     void observesEachMovementAtTheVersionBeforeItStarted() {
         declareSetup("g1", true, true);
         ShadowObserver observer = new ShadowObserver(interlock.getState().copy());
+        StateWriter follower = new StateWriter(interlock.getState().copy());
         long startVersion = interlock.getState().getVersion();
         // The trip unloads the disconnector only after it has started to open.
         interlock.changePoint("Q9", PointValue.INTERMEDIATE);
@@ -409,7 +412,7 @@ class CommissioningTest {
 
         List<Observation> observations = interlock.getEntries().stream()
                 .skip(startVersion)
-                .flatMap(entry -> observer.applyEntry(entry, 100).stream())
+                .flatMap(entry -> observer.observeEntry(follower.applyEntry(entry, entry.term()), 100).stream())
                 .map(ShadowObserver.Result::observation)
                 .toList();
         assertThat(observations).map(Observation::device).containsExactly("Q0", "Q9", "spare", "spare");

@@ -15,8 +15,9 @@ import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.SearchAttempt;
-import io.interlock.core.state.Effects;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderTable;
@@ -27,7 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,11 @@ import org.jspecify.annotations.Nullable;
 public final class Decider {
     private static final long IDLE_TICK_INTERVAL_MS = 500;
 
+    private final StateWriter writer;
     private final InterlockState state;
     private final long term;
     private final ArchiveLookup archive;
-    private final BiConsumer<LogEntry, Effects> sink;
+    private final Consumer<AppliedEntry> sink;
     /** The gateways whose links date from an earlier term, until they send a batch in this one. */
     private final Set<String> unconfirmedGateways = new TreeSet<>();
 
@@ -52,13 +54,14 @@ public final class Decider {
     private long logTimeMs;
     private long wallTimeMs;
 
-    /** Creates a decider that owns {@code speculative}, a copy of the state after the whole log. */
-    public Decider(InterlockState speculative, long term, ArchiveLookup archive, BiConsumer<LogEntry, Effects> sink) {
-        this.state = speculative;
+    /** Creates a decider that owns {@code writer}, which has the state after the whole log. */
+    public Decider(StateWriter writer, long term, ArchiveLookup archive, Consumer<AppliedEntry> sink) {
+        this.writer = writer;
+        state = writer.getState();
         this.term = term;
         this.archive = archive;
         this.sink = sink;
-        logTimeMs = speculative.getLogTimeMs();
+        logTimeMs = state.getLogTimeMs();
         telemetryProgress = new TelemetryProgress(state, new StreamMerger.TermStart(logTimeMs, 0, Set.of()));
     }
 
@@ -192,10 +195,10 @@ public final class Decider {
 
     private void emitUnconverted(EntryContent content) {
         LogEntry entry = new LogEntry(term, state.getVersion(), logTimeMs, wallTimeMs, content);
-        Effects effects = state.applyEntry(entry, term);
-        if (!effects.applied()) {
+        AppliedEntry applied = writer.applyEntry(entry, term);
+        if (!applied.effects().applied()) {
             throw new IllegalStateException("startTerm was not called for term " + term);
         }
-        sink.accept(entry, effects);
+        sink.accept(applied);
     }
 }

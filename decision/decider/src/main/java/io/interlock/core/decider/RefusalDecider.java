@@ -1,6 +1,7 @@
 package io.interlock.core.decider;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Event;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
@@ -11,12 +12,16 @@ import io.interlock.core.decider.check.DecisionContext;
 import io.interlock.core.decider.request.RequestRouter;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.Workspace;
+import io.interlock.core.state.AppliedEntry;
+import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Decides a command in place of a tick, on any copy of the state. The refusal of a command outside a switching order
+ * Decides a command in place of a tick, on any thread. The refusal of a command outside a switching order
  * changes the state exactly as a tick does, so the entries that were decided after the tick stay valid.
  */
 public final class RefusalDecider {
@@ -48,6 +53,20 @@ public final class RefusalDecider {
         } catch (RejectedException e) {
             return tick;
         }
+    }
+
+    /** Returns what applying {@code replacement}, the result of {@link #replaceTick} for {@code tick}, would yield. */
+    public static AppliedEntry applyReplacement(AppliedEntry tick, LogEntry replacement) {
+        if (!(replacement.content() instanceof EntryContent.Answer answer)) {
+            return tick;
+        }
+        List<Event> events = new ArrayList<>(tick.effects().events());
+        events.addFirst(new Event(
+                tick.successor().getNumber(),
+                replacement.wallTimeMs(),
+                answer.receipt().reply()));
+        Effects effects = new Effects(true, answer.receipt(), events, List.of(), null, false);
+        return new AppliedEntry(tick.predecessor(), replacement, effects, tick.successor());
     }
 
     /** Returns whether {@code receipt} refuses an eligible request. */

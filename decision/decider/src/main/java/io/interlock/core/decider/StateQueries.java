@@ -10,9 +10,11 @@ import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.decider.request.CommandDecider;
 import io.interlock.core.decider.request.RequestRouter;
 import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
 
 /** Runs the evaluator on a state without deciding or logging anything. */
 public final class StateQueries {
@@ -33,6 +35,19 @@ public final class StateQueries {
                         new DecisionContext(state, archive, state.getLogTimeMs(), 0), submission));
     }
 
+    /**
+     * Does now, within the work limit of a first attempt, what the next check on {@code state} would have to do for its
+     * indexes. Returns whether that is complete.
+     */
+    public static boolean updateIndexes(InterlockState state) {
+        TopologyState topology = state.getTopology();
+        Boolean isComplete = SearchAttempt.FIRST.runCheck(topology.getWorkspace(), () -> {
+            new CommandEvaluator(topology, state.getRuleModes(), point -> 0).renewSupports();
+            return true;
+        });
+        return isComplete != null;
+    }
+
     /** Returns a checker with the rule modes and tags of {@code state} on {@code topology}, such as a modified copy. */
     public static SafetyChecker createChecker(InterlockState state, TopologyState topology) {
         return new SafetyChecker(
@@ -40,13 +55,12 @@ public final class StateQueries {
     }
 
     /**
-     * Returns a task for any thread that proves the outstanding permits on {@code model}. The supports stay in that model's
-     * cache. Without them, the first checks after an activation would each search for a conflict with every permit.
+     * Proves the permits of {@code version} on {@code model}. The supports stay in that model's cache. Without them, the
+     * first checks after an activation would each search for a conflict with every permit.
      */
-    public static Runnable createSupportPreparation(InterlockState state, EncodedModel model) {
-        InterlockState copy = state.copy();
-        return () -> new CommandEvaluator(
-                        copy.precomputeActivation(model).grid().getTopology(), copy.getRuleModes(), point -> 0)
+    public static void prepareSupports(StateVersion version, EncodedModel model) {
+        InterlockState state = version.openState();
+        new CommandEvaluator(state.precomputeActivation(model).grid().getTopology(), state.getRuleModes(), point -> 0)
                 .renewSupports();
     }
 }

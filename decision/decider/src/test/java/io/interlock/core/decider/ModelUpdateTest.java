@@ -54,8 +54,7 @@ class ModelUpdateTest {
                 .buildDefinition());
         InterlockState state = interlock.getState();
         if (isPrepared) {
-            StateQueries.createSupportPreparation(state, requireNonNull(state.findProposedModel(change.id())))
-                    .run();
+            StateQueries.prepareSupports(state.publishVersion(), requireNonNull(state.findProposedModel(change.id())));
         }
         interlock.approveChange(change);
         TopologyState topology = interlock.getState().getTopology();

@@ -37,10 +37,12 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateSnapshot;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import java.util.ArrayList;
@@ -128,16 +130,18 @@ public final class TestInterlock implements ArchiveLookup {
     /** The new leader can prove that {@code provenMs} of real time have passed. */
     public void startTerm(long jumpMs, long provenMs) {
         state = follower.copy();
-        decider = new Decider(state, ++term, this, this::commitEntry);
+        decider = new Decider(new StateWriter(state), ++term, this, this::commitEntry);
         nowMs += jumpMs;
         decider.startTerm(
                 nowMs, nowMs, new EntryContent.NewTerm(jumpMs > Permit.LIFETIME_MS, nowMs - jumpMs + provenMs));
     }
 
-    private void commitEntry(LogEntry entry, Effects leaderEffects) {
+    private void commitEntry(AppliedEntry applied) {
+        LogEntry entry = applied.entry();
+        Effects leaderEffects = applied.effects();
         assertThat(DecisionVerifier.findMismatch(follower, entry)).isNull();
         if (entry.content() instanceof EntryContent.Answer answer && RefusalDecider.isRefusal(answer.receipt())) {
-            assertEquivalentToTick(entry, answer.receipt().submission());
+            assertEquivalentToTick(entry, leaderEffects, answer.receipt().submission());
         }
         assertThat(follower.applyEntry(entry, term)).isEqualTo(leaderEffects);
         FormatConverter.requireLevel(leaderEffects.events(), follower.getFormatLevel());
@@ -163,12 +167,14 @@ public final class TestInterlock implements ArchiveLookup {
         }
     }
 
-    private void assertEquivalentToTick(LogEntry refusal, Submission submission) {
+    private void assertEquivalentToTick(LogEntry refusal, Effects effects, Submission submission) {
         InterlockState copy = follower.copy();
         LogEntry tick = new LogEntry(
                 term, copy.getVersion(), refusal.logTimeMs(), refusal.wallTimeMs(), new EntryContent.Tick());
         assertThat(RefusalDecider.replaceTick(copy, tick, submission)).isEqualTo(refusal);
-        copy.applyEntry(tick, term);
+        AppliedEntry appliedTick = new StateWriter(copy).applyEntry(tick, term);
+        assertThat(RefusalDecider.applyReplacement(appliedTick, refusal).effects())
+                .isEqualTo(effects);
         assertThat(copy.createSnapshot()).isEqualTo(state.createSnapshot());
     }
 

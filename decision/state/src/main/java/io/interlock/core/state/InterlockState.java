@@ -52,8 +52,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.HashTreePSet;
-import org.pcollections.PSet;
 
 /**
  * One thread's view of the replicated state, which is a deterministic function of the applied log entries. It holds that
@@ -95,12 +93,6 @@ public final class InterlockState implements OrderContext {
     @Nullable
     Long restoreLogTimeMs;
 
-    /**
-     * At format level 1, which cannot store it, the ids of the proposals that are outdated or came from a snapshot. It may
-     * differ between replicas, so only decisions read it.
-     */
-    PSet<String> possiblyOutdatedProposals = HashTreePSet.empty();
-
     private long version;
     private long term;
     private long logTimeMs;
@@ -126,10 +118,6 @@ public final class InterlockState implements OrderContext {
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
         snapshot.proposals().forEach(state.proposals::putValue);
-        if (state.formatLevel == FormatLevel.OLDEST) {
-            state.possiblyOutdatedProposals = HashTreePSet.from(
-                    state.getProposedChanges().stream().map(AdminChange::id).toList());
-        }
         state.settings = snapshot.settings();
         NetworkTables.Snapshot network = snapshot.network();
         if (network != null) {
@@ -194,7 +182,7 @@ public final class InterlockState implements OrderContext {
         ruleModes = source.ruleModes;
         users = source.users;
         settings = source.settings;
-        possiblyOutdatedProposals = source.possiblyOutdatedProposals;
+
         orders = source.orders.copy();
         proxyTable = source.proxyTable.copy();
         supervision = source.supervision == null ? null : source.supervision.copy();
@@ -286,10 +274,6 @@ public final class InterlockState implements OrderContext {
     /** Returns the pending proposals, which the caller must not modify. */
     public QuotaTable<Proposal> getProposalTable() {
         return proposals;
-    }
-
-    public boolean isPossiblyOutdated(String changeId) {
-        return possiblyOutdatedProposals.contains(changeId);
     }
 
     /** Returns the selections and recent dispatches of the SCADA proxies, which the caller must not modify. */

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateVersion;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.UserDirectory;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -24,16 +27,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state after all committed entries, with the archive that belongs to it. It has its own thread, so that applying
- * entries, queries and copies never delay a decision. Entries, listeners and the tasks of {@link #execute} run there, in
- * order. Any thread may call the methods, unless they say otherwise.
+ * The state after all committed entries, with the archive that belongs to it. A follower applies the entries here, and the
+ * leader passes the versions that it has already computed. It has its own thread, so that neither that nor a query delays
+ * a decision. Entries, listeners and the tasks of {@link #execute} run there, in order. Any thread may call the methods,
+ * unless they say otherwise.
  */
 public final class CommittedState implements Executor {
-    /** Keeps the copy of the state out of the backlog that an activation causes. */
+    /** Keeps the encoding of the state out of the backlog that an activation causes. */
     private static final long MODEL_SNAPSHOT_DELAY_MS = 1_000;
 
     private final ReplicaEnvironment environment;
@@ -43,15 +48,17 @@ public final class CommittedState implements Executor {
     private final RecordOverlay unwrittenRecords;
     private final List<CommitListener> listeners = new ArrayList<>();
 
-    private final List<Consumer<EncodedEntry>> entryListeners = new ArrayList<>();
+    private final List<ObjIntConsumer<AppliedEntry>> entryListeners = new ArrayList<>();
     private final List<Runnable> payloadListeners = new ArrayList<>();
     private final TaskBacklog backlog;
     private final AtomicReference<StateSummary> summary;
     private final LogTimeLowerBound logTimeBound = new LogTimeLowerBound();
-    private InterlockState state;
+    private final StateWriter writer;
+    private final InterlockState state;
     private long archivedVersion;
     private long snapshotDueLogTimeMs = Long.MAX_VALUE;
     private List<RestorePoint> restores = new ArrayList<>();
+    private volatile StateVersion appliedVersion;
     private volatile StateSummary appliedSummary;
     private volatile boolean isSnapshotRequested;
 
@@ -60,6 +67,8 @@ public final class CommittedState implements Executor {
         this.environment = environment;
         models = environment.models();
         state = new InterlockState(models);
+        writer = new StateWriter(state);
+        appliedVersion = writer.getVersion();
         appliedSummary = StateSummary.of(state);
         summary = new AtomicReference<>(appliedSummary);
         backlog = new TaskBacklog(
@@ -85,11 +94,9 @@ public final class CommittedState implements Executor {
         backlog.runAndWait(() -> {});
     }
 
-    /** Blocks until it has a copy with every entry that was added. */
-    public InterlockState copyState() {
-        CompletableFuture<InterlockState> copy = new CompletableFuture<>();
-        backlog.runAndWait(() -> copy.complete(state.copy()));
-        return copy.join();
+    /** Returns the version after the last applied entry. After {@link #awaitEntries}, it has every entry that was added. */
+    public StateVersion getAppliedVersion() {
+        return appliedVersion;
     }
 
     /** Describes the newest committed version that is known. On a leader, it may not be applied yet. */
@@ -121,8 +128,8 @@ public final class CommittedState implements Executor {
         return unwrittenRecords;
     }
 
-    /** Adds a {@code listener} for each entry that was applied. It runs before those of {@link #addListener}. */
-    public void addEntryListener(Consumer<EncodedEntry> listener) {
+    /** Adds a {@code listener} for each entry that was applied, and its size in bytes. It runs before those of {@link #addListener}. */
+    public void addEntryListener(ObjIntConsumer<AppliedEntry> listener) {
         entryListeners.add(listener);
     }
 
@@ -152,16 +159,37 @@ public final class CommittedState implements Executor {
 
     /** Adds a payload that was committed with {@code appendTerm}. Blocks only if the backlog is too long. */
     public void addPayload(byte[] payload, long appendTerm) {
-        backlog.addTask(() -> applyBatch(EncodedEntry.decodeBatch(payload), appendTerm), payload.length);
+        backlog.addTask(() -> applyPayload(payload, appendTerm), payload.length);
     }
 
-    /** As {@link #addPayload}, for the leader, which knows the {@code result} of its entries and publishes it at once. */
-    public void addOwnEntries(List<EncodedEntry> entries, int payloadBytes, StateSummary result) {
-        publishSummary(result);
-        backlog.addTask(() -> applyBatch(entries, result.term()), payloadBytes);
+    /**
+     * As {@link #addPayload}, for the leader, which has the {@code results} of its {@code entries}, and publishes the
+     * {@code lastSummary} at once.
+     */
+    public void addOwnEntries(
+            List<EncodedEntry> entries, List<AppliedEntry> results, int payloadBytes, StateSummary lastSummary) {
+        publishSummary(lastSummary);
+        backlog.addTask(() -> commitBatch(entries, index -> adoptResult(results.get(index))), payloadBytes);
     }
 
-    private void applyBatch(List<EncodedEntry> entries, long appendTerm) {
+    private void applyPayload(byte[] payload, long appendTerm) {
+        List<EncodedEntry> entries = EncodedEntry.decodeBatch(payload);
+        commitBatch(entries, index -> writer.applyEntry(entries.get(index).entry(), appendTerm));
+    }
+
+    /** Only a result that continues the committed state equals what the followers compute. */
+    private AppliedEntry adoptResult(AppliedEntry result) {
+        if (!result.predecessor().equals(writer.getVersion())) {
+            throw new IllegalStateException(
+                    "The leader's entry on version " + result.predecessor().getNumber()
+                            + " was not applied to the committed state, which has version " + state.getVersion());
+        }
+        writer.moveToVersion(result.successor());
+        return result;
+    }
+
+    /** {@code advanceState} takes the index of the next one of {@code entries}. */
+    private void commitBatch(List<EncodedEntry> entries, IntFunction<AppliedEntry> advanceState) {
         for (EncodedEntry encoded : entries) {
             if (encoded.entry().content() instanceof EntryContent.Restore restore) {
                 restores.add(
@@ -169,16 +197,16 @@ public final class CommittedState implements Executor {
                 archiveWriter.removeReplacedEntries(restores.getLast());
             }
         }
-        for (EncodedEntry encoded : entries) {
-            applyEntry(encoded, appendTerm);
+        for (int index = 0; index < entries.size(); index++) {
+            publishEntry(entries.get(index), advanceState.apply(index));
         }
         appliedSummary = StateSummary.of(state);
         publishSummary(appliedSummary);
         payloadListeners.forEach(Runnable::run);
     }
 
-    private void applyEntry(EncodedEntry encoded, long appendTerm) {
-        Effects effects = state.applyEntry(encoded.entry(), appendTerm);
+    private void publishEntry(EncodedEntry encoded, AppliedEntry applied) {
+        Effects effects = applied.effects();
         if (!effects.applied()) {
             return;
         }
@@ -203,7 +231,8 @@ public final class CommittedState implements Executor {
         if (effects.proposedModel() != null) {
             environment.backgroundExecutor().execute(state.createModelPreparation());
         }
-        entryListeners.forEach(listener -> listener.accept(encoded));
+        appliedVersion = applied.successor();
+        entryListeners.forEach(listener -> listener.accept(applied, encoded.bytes().length));
         listeners.forEach(listener -> listener.onCommit(version, effects));
     }
 
@@ -222,14 +251,18 @@ public final class CommittedState implements Executor {
     public CompletableFuture<byte[]> captureSnapshot() {
         isSnapshotRequested = false;
         snapshotDueLogTimeMs = Long.MAX_VALUE;
-        InterlockState copy = state.copy();
-        long copyArchivedVersion = archivedVersion;
-        List<RestorePoint> copyRestores = List.copyOf(restores);
+        StateVersion version = appliedVersion;
+        long capturedArchivedVersion = archivedVersion;
+        List<RestorePoint> capturedRestores = List.copyOf(restores);
         return CompletableFuture.supplyAsync(
                 () -> {
-                    ReplicaSnapshot snapshot = ReplicaSnapshot.captureState(copy, copyArchivedVersion, copyRestores);
+                    InterlockState captured = version.openState();
+                    ReplicaSnapshot snapshot =
+                            ReplicaSnapshot.captureState(captured, capturedArchivedVersion, capturedRestores);
                     archiveWriter.writeBacklog();
-                    environment.history().offerCheckpoint(copy.getVersion(), copy.getLogTimeMs(), snapshot.state());
+                    environment
+                            .history()
+                            .offerCheckpoint(captured.getVersion(), captured.getLogTimeMs(), snapshot.state());
                     syncStores();
                     return BinaryCodec.encode(snapshot);
                 },
@@ -245,7 +278,8 @@ public final class CommittedState implements Executor {
                 .thenApplyAsync(ignored -> loadSnapshot(snapshot), environment.backgroundExecutor())
                 .thenAcceptAsync(
                         restored -> {
-                            state = restored;
+                            appliedVersion = restored.publishVersion();
+                            writer.moveToVersion(appliedVersion);
                             archivedVersion = snapshot.archivedVersion();
                             restores = new ArrayList<>(snapshot.restores());
                             appliedSummary = StateSummary.of(restored);

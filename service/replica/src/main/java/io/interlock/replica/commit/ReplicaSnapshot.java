@@ -5,6 +5,7 @@ import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateSnapshot;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
@@ -26,7 +27,7 @@ public record ReplicaSnapshot(long archivedVersion, List<RestorePoint> restores,
     /** Validates {@code bootstrap} and returns the snapshot from which every replica of the new cluster starts. */
     public static byte[] encodeInitialSnapshot(EntryContent.Bootstrap bootstrap, long wallTimeMs) {
         InterlockState state = new InterlockState(new ModelCache(ModelCodec::decodeModel));
-        Decider decider = new Decider(state, 0, ArchiveLookup.EMPTY, (entry, effects) -> {});
+        Decider decider = new Decider(new StateWriter(state), 0, ArchiveLookup.EMPTY, applied -> {});
         decider.startTerm(0, wallTimeMs, new EntryContent.NewTerm(true, 0));
         decider.decideBootstrap(bootstrap);
         return BinaryCodec.encode(captureState(state, 0, List.of()));

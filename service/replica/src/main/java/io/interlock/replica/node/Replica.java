@@ -34,6 +34,7 @@ import io.interlock.replica.supervision.MemberMonitor;
 import io.interlock.replica.supervision.ObservationRecorder;
 import io.interlock.replica.supervision.ScanScheduler;
 import io.interlock.replica.supervision.SupervisionMetrics;
+import io.interlock.replica.workers.FollowerVerifier;
 import io.interlock.replica.workers.StateWorkers;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicationStatus;
@@ -53,6 +54,7 @@ public final class Replica implements LogListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(20);
     private static final long CLOCK_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long CONTEXT_REFRESH_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long FIELD_SUMMARY_INTERVAL_NS = SECONDS.toNanos(1);
 
     private final String replicaId;
@@ -65,6 +67,7 @@ public final class Replica implements LogListener {
     private final OperationExecutor executor;
     private final ArchiveCopier archiveCopier;
     private final StateWorkers workers;
+    private final FollowerVerifier verifier;
     private final GatewayEndpoint gateways;
     private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
@@ -93,14 +96,9 @@ public final class Replica implements LogListener {
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(loop, environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, peerLevels, context.metrics());
-        workers = new StateWorkers(
-                environment.workerThreads(),
-                context.metrics(),
-                statusTracker::hasRecentState,
-                environment.fatalErrorHandler());
-        context.committed()
-                .addEntryListener(encoded ->
-                        workers.addEntry(encoded.entry(), context.committed().getState()));
+        workers = new StateWorkers(environment.workerThreads(), environment.models());
+        verifier = new FollowerVerifier(workers, context.metrics(), statusTracker::hasRecentState);
+        context.committed().addEntryListener((applied, entryBytes) -> verifier.addEntry(applied));
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addPayloadListener(statusTracker::publishChanges);
         context.committed().addListener(statusTracker);
@@ -126,6 +124,7 @@ public final class Replica implements LogListener {
                 () -> replica.context.committed().execute(replica.statusTracker::publishFieldSummary)));
         replica.tasks.add(
                 loop.schedulePeriodically(GatewayFailover.REPORT_INTERVAL_NS, replica.gatewayFailover::reportContact));
+        replica.tasks.add(loop.schedulePeriodically(CONTEXT_REFRESH_INTERVAL_NS, replica::refreshContext));
         loop.execute(() -> environment.log().start(replica));
         return replica;
     }
@@ -211,7 +210,7 @@ public final class Replica implements LogListener {
     @Override
     public CompletableFuture<Void> installSnapshot(long index, byte[] snapshot) {
         endLeadership();
-        context.committed().execute(workers::discardState);
+
         return context.committed()
                 .installSnapshot(snapshot, archiveCopier)
                 .thenRunAsync(gateways::prepareCatalog, context.getLoop());
@@ -256,11 +255,11 @@ public final class Replica implements LogListener {
         if (clock.hasJumped()) {
             context.metrics().logTimeJumps().increment();
         }
-        workers.setOwnTerm(term);
+        verifier.setOwnTerm(term);
         Sequencer leader = new Sequencer(context, workers, clock, incarnation);
         sequencer = leader;
         gateways.followSequencer(leader);
-        gridScans = ScanScheduler.start(context, workers, leader);
+        gridScans = ScanScheduler.start(context, leader);
         memberChecks = MemberMonitor.start(context, leader, peerLevels);
         receiver.startExecuting(
                 clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.term()),
@@ -312,10 +311,16 @@ public final class Replica implements LogListener {
             }
             observations.flushObservations(sequencer);
         }
-        workers.sendEntries();
+        verifier.startWorkers();
         router.expireCalls();
         context.readBarrier().expireWaiters();
         context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());
+    }
+
+    private void refreshContext() {
+        if (statusTracker.hasRecentState()) {
+            workers.refreshContext(context.committed()::getAppliedVersion, environment.backgroundExecutor());
+        }
     }
 
     private List<String> listPeerIds() {

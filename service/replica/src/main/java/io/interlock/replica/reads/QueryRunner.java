@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.archive.audit.StateReplayer;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
 import io.interlock.replica.Backup;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.AdmissionLimiter;
+import io.interlock.replica.commit.ContextPool;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.monitoring.StatusTracker;
 import java.util.Map;
@@ -26,7 +28,7 @@ public final class QueryRunner {
 
     private final ReplicaContext context;
     private final StatusTracker statusTracker;
-    private final StateCopyPool copies;
+    private final ContextPool contexts;
     private final StateReplayer replayer;
     private final ReplayThrottle replayThrottle = new ReplayThrottle();
     private final AdmissionLimiter stateQueryLimiter = new AdmissionLimiter(MAX_PENDING_STATE_QUERIES_PER_USER);
@@ -35,15 +37,15 @@ public final class QueryRunner {
 
     private record WorkerGroup(AdmissionLimiter limiter, QueryScheduler scheduler) {}
 
-    /** Runs a task on a worker, with data of {@code minimumVersion} or later. */
-    private interface DataSource<S> {
-        void runTask(long minimumVersion, Consumer<S> task);
-    }
-
     public QueryRunner(ReplicaContext context, StatusTracker statusTracker) {
         this.context = context;
         this.statusTracker = statusTracker;
-        copies = new StateCopyPool(context.getLoop(), context.environment().queryExecutor(), context.committed());
+        contexts = new ContextPool(context.environment().models());
+        context.committed().addEntryListener((applied, entryBytes) -> {
+            if (applied.effects().modelChanged()) {
+                contexts.clear();
+            }
+        });
         replayer = new StateReplayer(
                 context.environment().history(), context.environment().models());
     }
@@ -60,7 +62,7 @@ public final class QueryRunner {
 
     public <T> CompletableFuture<T> queryStateCopy(
             String user, QueryClass queryClass, Function<InterlockState, T> query) {
-        return scheduleQuery(user, queryClass, copies::submitQuery, query);
+        return scheduleQuery(user, queryClass, version -> contexts.runOn(version, query));
     }
 
     public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
@@ -72,12 +74,10 @@ public final class QueryRunner {
     }
 
     private <S, T> CompletableFuture<T> queryStore(String user, QueryClass queryClass, S store, Function<S, T> query) {
-        DataSource<S> source =
-                (minimumVersion, task) -> context.environment().queryExecutor().execute(() -> {
-                    context.committed().getArchiveWriter().writeBacklog();
-                    task.accept(store);
-                });
-        return scheduleQuery(user, queryClass, source, query);
+        return scheduleQuery(user, queryClass, version -> {
+            context.committed().getArchiveWriter().writeBacklog();
+            return query.apply(store);
+        });
     }
 
     public CompletableFuture<Backup> createBackup() {
@@ -91,20 +91,23 @@ public final class QueryRunner {
         });
     }
 
-    private <S, T> CompletableFuture<T> scheduleQuery(
-            String user, QueryClass queryClass, DataSource<S> source, Function<S, T> query) {
+    /** {@code query} runs on a worker, and gets a version with every entry that was committed before this call. */
+    private <T> CompletableFuture<T> scheduleQuery(
+            String user, QueryClass queryClass, Function<StateVersion, T> query) {
         WorkerGroup group = workerGroups.computeIfAbsent(
                 queryClass,
                 key -> new WorkerGroup(new AdmissionLimiter(key.getMaxPendingPerUser()), new QueryScheduler(key)));
-        Function<S, T> timedQuery = addDeadline(query, queryClass.getQueueTimeoutMs());
+        Function<StateVersion, T> timedQuery = addDeadline(query, queryClass.getQueueTimeoutMs());
         return admitRead(group.limiter(), user, Consistency.LINEARIZABLE, result -> {
-            long version = context.committed().getState().getVersion();
             group.scheduler()
                     .submitQuery(
                             user,
-                            onFinish -> source.runTask(version, data -> {
+                            onFinish -> context.environment().queryExecutor().execute(() -> {
                                 long startNs = context.getLoop().getMonotonicTimeNs();
-                                completeFuture(result, () -> timedQuery.apply(data));
+                                completeFuture(
+                                        result,
+                                        () -> timedQuery.apply(
+                                                context.committed().getAppliedVersion()));
                                 releaseWorker(queryClass, startNs, onFinish);
                             }));
         });

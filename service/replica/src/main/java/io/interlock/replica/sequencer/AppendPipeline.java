@@ -2,6 +2,7 @@ package io.interlock.replica.sequencer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.http.RequestPhase;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +40,14 @@ final class AppendPipeline {
     private Batch openBatch = new Batch();
     private int uncommittedEntryCount;
     private Consumer<Effects> commitListener = effects -> {};
-    private Consumer<LogEntry> entryListener = entry -> {};
 
     /** Completes when the encoder thread has been given every closed batch. */
     private CompletableFuture<?> lastHandOff = CompletableFuture.allOf();
 
     private static final class Batch {
-        final List<LogEntry> entries = new ArrayList<>();
+        final List<AppliedEntry> entries = new ArrayList<>();
         final List<Runnable> commitActions = new ArrayList<>();
-        final Map<Integer, CompletableFuture<LogEntry>> replacementByIndex = new HashMap<>();
+        final Map<Integer, CompletableFuture<AppliedEntry>> replacementByIndex = new HashMap<>();
         long appendedNs;
 
         @Nullable
@@ -56,6 +55,13 @@ final class AppendPipeline {
 
         volatile List<EncodedEntry> encodedEntries = List.of();
         volatile byte @Nullable [] payload;
+
+        /** Requires that the batch is closed, and that each replacement is complete. */
+        List<AppliedEntry> listFinalEntries() {
+            List<AppliedEntry> finalEntries = new ArrayList<>(entries);
+            replacementByIndex.forEach((index, replacement) -> finalEntries.set(index, replacement.join()));
+            return finalEntries;
+        }
     }
 
     AppendPipeline(ReplicaContext context, long term) {
@@ -71,21 +77,16 @@ final class AppendPipeline {
         commitListener = listener;
     }
 
-    void setEntryListener(Consumer<LogEntry> listener) {
-        entryListener = listener;
-    }
-
-    /** Adds {@code entry}, which had {@code effects} on the speculative state and led to {@code summary}. */
-    void addEntry(LogEntry entry, Effects effects, StateSummary summary) {
-        openBatch.entries.add(entry);
+    /** Adds an entry that was {@code applied} to the speculative state, and led to {@code summary}. */
+    void addEntry(AppliedEntry applied, StateSummary summary) {
+        openBatch.entries.add(applied);
         openBatch.summary = summary;
-        openBatch.commitActions.add(() -> commitListener.accept(effects));
+        openBatch.commitActions.add(() -> commitListener.accept(applied.effects()));
         uncommittedEntryCount++;
-        entryListener.accept(entry);
     }
 
     /** Logs {@code replacement}, which must lead to the same state, for the entry just added. Later entries wait for it. */
-    void replaceLastEntry(CompletableFuture<LogEntry> replacement) {
+    void replaceLastEntry(CompletableFuture<AppliedEntry> replacement) {
         openBatch.replacementByIndex.put(openBatch.entries.size() - 1, replacement);
     }
 
@@ -125,18 +126,16 @@ final class AppendPipeline {
                         batch.encodedEntries.stream().map(EncodedEntry::entry).toList());
         uncommittedEntryCount -= batch.entries.size();
         uncommittedBytes.addAndGet(-payload.length);
-        context.committed().addOwnEntries(batch.encodedEntries, payload.length, requireNonNull(batch.summary));
+        context.committed()
+                .addOwnEntries(
+                        batch.encodedEntries, batch.listFinalEntries(), payload.length, requireNonNull(batch.summary));
         batch.commitActions.forEach(Runnable::run);
-    }
-
-    Stream<LogEntry> streamUncommittedEntries() {
-        return Stream.concat(appendedBatches.stream(), Stream.of(openBatch)).flatMap(batch -> batch.entries.stream());
     }
 
     private void encodeAndAppend(Batch batch) {
         try {
-            List<LogEntry> entries = new ArrayList<>(batch.entries);
-            batch.replacementByIndex.forEach((index, replacement) -> entries.set(index, replacement.join()));
+            List<LogEntry> entries =
+                    batch.listFinalEntries().stream().map(AppliedEntry::entry).toList();
             context.getTracer().enterPhase(entries, RequestPhase.ENCODING);
             batch.encodedEntries =
                     entries.stream().map(EncodedEntry::encodeEntry).toList();

@@ -2,13 +2,13 @@ package io.interlock.replica.sequencer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.interlock.core.api.Event;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.decider.RefusalDecider;
-import io.interlock.core.state.Effects;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.archiving.ReceiptKey;
+import io.interlock.replica.commit.ContextPool;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
 import java.util.ArrayDeque;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * other command returns to the state thread in order, and at once, so that few of the worker's reads have changed. Used on that thread. See journal/parallel-refusals.md.
  */
 final class DelegatedCommands {
-    /** Fewer refusals in an interval cost less than the workers' copies of the state. */
+    /** Fewer refusals in an interval do not repay the hand-offs that delegation adds to each permit. */
     private static final int MIN_REFUSALS_PER_INTERVAL = 1_000;
 
     private static final long INTERVAL_NS = SECONDS.toNanos(1);
@@ -35,18 +35,12 @@ final class DelegatedCommands {
     /** The log waits for each delegated command, so a worker with this backlog gets none. */
     private static final int MAX_PENDING_COMMANDS = 32;
 
-    private static final int MAX_PENDING_ENTRIES = 256;
-
     /** Waking a worker costs the state thread a system call, so each gets this many commands before the next one. */
     private static final int COMMANDS_PER_TURN = 4;
-
-    /** Workers with this backlog are discarded. */
-    private static final int MAX_LAG_ENTRIES = 40_000;
 
     private final ReplicaContext context;
     private final AppendPipeline pipeline;
     private final SpeculativeState speculative;
-    private final Runnable passScheduler;
 
     /** For the key of each command that a worker has, or whose refusal is uncommitted, the later requests with that key. */
     private final Map<ReceiptKey, List<QueuedRequest>> repetitionsByKey = new HashMap<>();
@@ -56,53 +50,57 @@ final class DelegatedCommands {
     /** In the order of their ticks, from the first one that is neither refused nor returned. */
     private final Queue<Delegation> delegations = new ArrayDeque<>();
 
-    private List<RefusalWorker> workers = List.of();
+    private final List<RefusalWorker> workers;
+    private boolean isEnabled;
     private long intervalStartNs;
     private int refusalCount;
 
-    private record Delegation(QueuedRequest request, CompletableFuture<LogEntry> result) {}
+    private record Delegation(QueuedRequest request, CompletableFuture<AppliedEntry> result) {}
 
     DelegatedCommands(
-            ReplicaContext context, AppendPipeline pipeline, SpeculativeState speculative, Runnable passScheduler) {
-        this.passScheduler = passScheduler;
+            ReplicaContext context,
+            ContextPool contexts,
+            AppendPipeline pipeline,
+            SpeculativeState speculative,
+            Runnable passScheduler) {
+
         this.context = context;
         this.pipeline = pipeline;
         this.speculative = speculative;
         intervalStartNs = context.getLoop().getMonotonicTimeNs();
-        pipeline.setEntryListener(this::addEntry);
+        workers = context.environment().refusalThreads().stream()
+                .map(thread -> new RefusalWorker(context, contexts, thread, passScheduler))
+                .toList();
     }
 
-    /** Starts or discards the workers at the end of an interval. Call it periodically. */
-    void updateWorkers() {
+    /** Starts or stops delegating at the end of an interval. Call it periodically. */
+    void finishInterval() {
         long nowNs = context.getLoop().getMonotonicTimeNs();
         if (nowNs - intervalStartNs < INTERVAL_NS) {
             return;
         }
-        if (refusalCount < MIN_REFUSALS_PER_INTERVAL
-                || workers.stream().anyMatch(worker -> worker.getPendingEntryCount() > MAX_LAG_ENTRIES)) {
-            workers = List.of();
-        } else if (workers.isEmpty()) {
-            workers = context.environment().refusalThreads().stream()
-                    .map(thread -> new RefusalWorker(context, thread, passScheduler))
-                    .toList();
-            pipeline.streamUncommittedEntries().forEach(this::addEntry);
-        }
+        isEnabled = refusalCount >= MIN_REFUSALS_PER_INTERVAL && !workers.isEmpty();
         intervalStartNs = nowNs;
         refusalCount = 0;
     }
 
-    boolean hasWorkers() {
-        return !workers.isEmpty();
+    boolean isEnabled() {
+        return isEnabled;
+    }
+
+    /** Takes the {@code receipt} of each request that the state thread has decided. */
+    void countRefusal(Receipt receipt) {
+        refusalCount += RefusalDecider.isRefusal(receipt) ? 1 : 0;
     }
 
     /** Returns whether {@link #tryDelegate} can succeed for {@code request}. */
     boolean canDelegate(QueuedRequest request) {
-        return hasWorkers() && RefusalDecider.isEligible(request.submission().request());
+        return isEnabled && RefusalDecider.isEligible(request.submission().request());
     }
 
     /**
      * Returns false if no worker can take {@code request}, whose key no logged or undecided request may have. Otherwise
-     * the caller must call {@link #sendEntries} in the same task.
+     * the caller must call {@link #sendAssignments} in the same task.
      */
     boolean tryDelegate(QueuedRequest request) {
         ReceiptKey key = ReceiptKey.of(request.submission());
@@ -110,8 +108,7 @@ final class DelegatedCommands {
         if (key == null || worker == null) {
             return false;
         }
-        speculative.advanceTime().decideReport(new EntryContent.Tick());
-        CompletableFuture<LogEntry> result = worker.assignToLastEntry(request.submission());
+        CompletableFuture<AppliedEntry> result = worker.assignCommand(speculative.appendTick(), request.submission());
         context.getTracer().enterPhase(request.submission(), RequestPhase.SEARCHING);
         delegations.add(new Delegation(request, result));
         pipeline.replaceLastEntry(result);
@@ -134,7 +131,7 @@ final class DelegatedCommands {
 
     boolean hasReturnedRequest() {
         while (!delegations.isEmpty() && delegations.element().result().isDone()) {
-            if (delegations.element().result().join().content() instanceof EntryContent.Tick) {
+            if (delegations.element().result().join().entry().content() instanceof EntryContent.Tick) {
                 return true;
             }
             delegations.remove();
@@ -152,19 +149,12 @@ final class DelegatedCommands {
         return command;
     }
 
-    void sendEntries() {
-        workers.forEach(RefusalWorker::sendEntries);
+    void sendAssignments() {
+        workers.forEach(RefusalWorker::sendAssignments);
     }
 
     private void releaseKey(QueuedRequest command) {
         returnedRequests.addAll(Objects.requireNonNull(repetitionsByKey.remove(ReceiptKey.of(command.submission()))));
-    }
-
-    private void addEntry(LogEntry entry) {
-        workers.forEach(worker -> worker.addEntry(entry));
-        if (entry.content() instanceof EntryContent.Answer answer && RefusalDecider.isRefusal(answer.receipt())) {
-            refusalCount++;
-        }
     }
 
     private @Nullable RefusalWorker selectWorker() {
@@ -172,7 +162,7 @@ final class DelegatedCommands {
         int minTurnCount = MAX_PENDING_COMMANDS / COMMANDS_PER_TURN;
         for (RefusalWorker worker : workers) {
             int turnCount = worker.getPendingCommandCount() / COMMANDS_PER_TURN;
-            if (turnCount < minTurnCount && worker.hasState() && worker.getPendingEntryCount() < MAX_PENDING_ENTRIES) {
+            if (turnCount < minTurnCount) {
                 selected = worker;
                 minTurnCount = turnCount;
             }
@@ -180,17 +170,12 @@ final class DelegatedCommands {
         return selected;
     }
 
-    private void handleCommit(QueuedRequest request, LogEntry entry) {
-        if (entry.content() instanceof EntryContent.Answer answer) {
+    private void handleCommit(QueuedRequest request, AppliedEntry applied) {
+        if (applied.entry().content() instanceof EntryContent.Answer answer) {
             refusalCount++;
             context.metrics().parallelRefusals().increment();
             // The committed state has the entry, but may not have applied it yet.
-            long version = entry.predecessorVersion() + 1;
-            List<Event> events = List.of(
-                    new Event(version, entry.wallTimeMs(), answer.receipt().reply()));
-            speculative
-                    .getRecords()
-                    .addRecords(version, new Effects(true, answer.receipt(), events, List.of(), null, false));
+            speculative.getRecords().addRecords(applied.successor().getNumber(), applied.effects());
             request.callback()
                     .accept(new OperationResult.Committed(answer.receipt().reply()));
             releaseKey(request);

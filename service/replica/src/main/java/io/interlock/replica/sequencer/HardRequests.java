@@ -7,7 +7,6 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.decider.StateQueries;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
-import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.archiving.ReceiptKey;
@@ -22,14 +21,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The second tier: the requests that exceeded the work limit of the state thread, or that it is too busy for. A worker searches on its own state,
+ * The second tier: the requests that exceeded the work limit of the state thread, or that it is too busy for. A worker searches on the latest version,
  * and the state thread then decides on the current one with those results as hints. Used on the state thread.
  */
 final class HardRequests {
@@ -41,7 +39,7 @@ final class HardRequests {
     /** Also for a request that has waited long for its first attempt. */
     private static final long MIN_SEARCH_TIME_MS = 30;
 
-    /** Workers that apply a backlog of telemetry start no search, and most offloaded requests need none. */
+    /** Busy workers start no search, and most offloaded requests need none. */
     private static final long MAX_OFFLOAD_WAIT_MS = 20;
     /** About 40 ms. Checking all proofs of an unfinished search can take ten times that, and rarely decides the request. */
     private static final int UNFINISHED_SEARCH_STEP_LIMIT = 160_000;
@@ -54,7 +52,7 @@ final class HardRequests {
 
     private final ReplicaContext context;
     private final StateWorkers workers;
-    private final AppendPipeline pipeline;
+    private final SpeculativeState speculative;
     private final BiPredicate<QueuedRequest, SearchAttempt> decider;
     private final Consumer<QueuedRequest> repetitionHandler;
     private final Runnable passScheduler;
@@ -91,13 +89,13 @@ final class HardRequests {
     HardRequests(
             ReplicaContext context,
             StateWorkers workers,
-            AppendPipeline pipeline,
+            SpeculativeState speculative,
             BiPredicate<QueuedRequest, SearchAttempt> decider,
             Consumer<QueuedRequest> repetitionHandler,
             Runnable passScheduler) {
         this.context = context;
         this.workers = workers;
-        this.pipeline = pipeline;
+        this.speculative = speculative;
         this.decider = decider;
         this.repetitionHandler = repetitionHandler;
         this.passScheduler = passScheduler;
@@ -118,8 +116,7 @@ final class HardRequests {
     /** Returns whether a search would start soon, or an urgent one at once. A single worker is left to hard requests. */
     boolean hasSpareCapacity(RequestPriority priority) {
         return queue.getWaitingCount() < workers.getWorkerCount() - 1
-                && (priority != RequestPriority.IMMEDIATE || queue.hasFreeWorker())
-                && workers.hasState();
+                && (priority != RequestPriority.IMMEDIATE || queue.hasFreeWorker());
     }
 
     boolean isFull() {
@@ -186,19 +183,15 @@ final class HardRequests {
 
     private void queueSearch(Search search) {
         search.searchCount++;
-        // The workers get their entries from the committed state, so they then have every entry that is committed now.
-        Executor executor = search.searchCount == 1 ? Runnable::run : context.committed();
-        executor.execute(() -> {
-            queue.addSearch(search);
-            startSearch();
-        });
+        queue.addSearch(search);
+        startSearch();
     }
 
     /** Thread-safe. */
     private void startSearch() {
         Search search = queue.takeNextSearch();
         if (search != null) {
-            workers.submitTask(state -> runSearch(search, state), () -> {
+            workers.submitUrgentTask(() -> runSearch(search), () -> {
                 search.hasEnded = true;
                 context.getTracer()
                         .changePhase(search.request.submission(), RequestPhase.SEARCHING, RequestPhase.QUEUED);
@@ -210,13 +203,15 @@ final class HardRequests {
         }
     }
 
-    private void runSearch(Search search, InterlockState state) {
+    private void runSearch(Search search) {
         search.hasStarted = true;
         context.getTracer()
                 .changePhase(search.request.submission(), RequestPhase.WORKER_QUEUED, RequestPhase.SEARCHING);
         try {
-            StateQueries.searchHints(
-                    state, search.request.submission(), context.committed().getRecords(), search.hints);
+            var unused = workers.getContexts().runOn(speculative.getVersion(), state -> {
+                StateQueries.searchHints(state, search.request.submission(), speculative.getRecords(), search.hints);
+                return search;
+            });
         } catch (RuntimeException e) {
             context.metrics().sequencerErrors().increment();
             LOGGER.error("A worker's search ended with an unexpected exception", e);
@@ -226,8 +221,7 @@ final class HardRequests {
     private void makeAttempt(Search search, boolean isLast) {
         if (!search.hints.isClosed() && !tryAnswering(search, isLast)) {
             context.metrics().repeatedSearches().increment();
-            // Until then, the workers lack the entry that has outdated the hints.
-            pipeline.runAfterCommit(() -> queueSearch(search));
+            queueSearch(search);
         }
     }
 

@@ -153,11 +153,9 @@ public final class OperationExecutor {
 
     /** An activation does not depend on its preparation, which fails if the model lacks a dispatched device. */
     private void prepareSupports(EncodedModel model, Runnable onEnd) {
-        var unused = CompletableFuture.supplyAsync(
-                        () -> StateQueries.createSupportPreparation(
-                                context.committed().getState(), model),
-                        context.committed())
-                .thenAcceptAsync(Runnable::run, context.environment().backgroundExecutor())
+        var unused = CompletableFuture.runAsync(
+                        () -> StateQueries.prepareSupports(context.committed().getAppliedVersion(), model),
+                        context.environment().backgroundExecutor())
                 .whenComplete((ignored, error) -> onEnd.run());
     }
 

@@ -18,6 +18,7 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.http.RequestPhase;
@@ -77,11 +78,12 @@ public final class Sequencer {
         this.clock = clock;
 
         pipeline = new AppendPipeline(context, clock.term());
-        speculative = new SpeculativeState(context, clock, pipeline);
+        speculative = new SpeculativeState(context, workers.getContexts().takeContext(), clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         hardRequests = new HardRequests(
-                context, workers, pipeline, this::resumeRequest, this::handleRequest, this::schedulePass);
-        delegatedCommands = new DelegatedCommands(context, pipeline, speculative, this::schedulePass);
+                context, workers, speculative, this::resumeRequest, this::handleRequest, this::schedulePass);
+        delegatedCommands =
+                new DelegatedCommands(context, workers.getContexts(), pipeline, speculative, this::schedulePass);
         offloadPolicy = new OffloadPolicy(context.getLoop().getMonotonicTimeNs());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
@@ -94,6 +96,11 @@ public final class Sequencer {
     /** Returns the speculative state, for reading only. Nothing derived from it may leave the replica uncommitted. */
     public InterlockState getSpeculativeState() {
         return speculative.getState();
+    }
+
+    /** Returns the immutable version of {@link #getSpeculativeState}, with the same restriction. Thread-safe. */
+    public StateVersion getSpeculativeVersion() {
+        return speculative.getVersion();
     }
 
     /**
@@ -199,7 +206,7 @@ public final class Sequencer {
     public void advanceTime() {
         speculative.advanceTime();
         pipeline.appendOpenBatch();
-        delegatedCommands.updateWorkers();
+        delegatedCommands.finishInterval();
     }
 
     /** Passes the effects of each entry to {@code listener} at its commit, in order with the other commit actions. */
@@ -266,7 +273,7 @@ public final class Sequencer {
                 }
             }
         }
-        delegatedCommands.sendEntries();
+        delegatedCommands.sendAssignments();
         pipeline.appendOpenBatch();
         if (context.getLoop().getMonotonicTimeNs() - startNs >= durationNs) {
             // Unlike a queued task, a timer runs only after the loop has read the gateways' sockets again.
@@ -313,7 +320,7 @@ public final class Sequencer {
         long nowMs = speculative.readLogTimeMs();
         if (offloadPolicy.shouldOffload(
                         request.submission().request(),
-                        delegatedCommands.hasWorkers(),
+                        delegatedCommands.isEnabled(),
                         context.getLoop().getMonotonicTimeNs())
                 && hardRequests.hasSpareCapacity(request.priority())) {
             context.metrics().offloadedRequests().increment();
@@ -378,6 +385,7 @@ public final class Sequencer {
                 return false;
             }
             context.getTracer().enterPhase(request.submission(), RequestPhase.BATCHING);
+            delegatedCommands.countRefusal(receipt);
             replyAfterCommit(request, receipt.reply());
         } catch (RejectedException e) {
             if (e.getRejection().kind() == Rejection.Kind.CONFLICT && ReceiptKey.of(request.submission()) != null) {

@@ -1,15 +1,19 @@
 package io.interlock.replica.sequencer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.decider.Decider;
-import io.interlock.core.state.Effects;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.archiving.RecordOverlay;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.commit.StateSummary;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,16 +26,33 @@ final class SpeculativeState {
     private final AppendPipeline pipeline;
     private final RecordOverlay uncommittedRecords;
 
+    private volatile StateVersion version;
+    private @Nullable AppliedEntry lastEntry;
     private InterlockState state;
     private Decider decider;
 
-    SpeculativeState(ReplicaContext context, TermClock clock, AppendPipeline pipeline) {
+    /** Takes over {@code evaluationContext} with its indexes, and starts from the last committed entry. */
+    SpeculativeState(
+            ReplicaContext context, InterlockState evaluationContext, TermClock clock, AppendPipeline pipeline) {
         this.context = context;
         this.clock = clock;
         this.pipeline = pipeline;
         uncommittedRecords = new RecordOverlay(context.committed().getRecords());
-        state = context.committed().copyState();
-        decider = new Decider(state, clock.term(), uncommittedRecords, this::addEntry);
+        context.committed().awaitEntries();
+        version = context.committed().getAppliedVersion();
+        state = evaluationContext;
+        decider = createDecider();
+    }
+
+    /** Returns the version after the last decided entry. Thread-safe. */
+    StateVersion getVersion() {
+        return version;
+    }
+
+    /** Logs a tick, and returns it. */
+    AppliedEntry appendTick() {
+        advanceTime().decideReport(new EntryContent.Tick());
+        return requireNonNull(lastEntry);
     }
 
     InterlockState getState() {
@@ -78,19 +99,25 @@ final class SpeculativeState {
     }
 
     /**
-     * Rebuilds the state after an unexpected exception, which may have left it half changed. Halting instead would let
-     * one request stop every replica in turn, because it is forwarded again to each new leader.
+     * Returns to the last published version after an unexpected exception, which may have left the state and its indexes
+     * half changed. Halting instead would let one request stop every replica in turn, because it is forwarded again to each
+     * new leader.
      */
     void recoverFromError(RuntimeException error) {
         LOGGER.error("Dropped an input after an unexpected exception", error);
         context.metrics().sequencerErrors().increment();
-        state = context.committed().copyState();
-        pipeline.streamUncommittedEntries().forEach(entry -> state.applyEntry(entry, clock.term()));
-        decider = new Decider(state, clock.term(), uncommittedRecords, this::addEntry);
+        state = version.openState();
+        decider = createDecider();
     }
 
-    private void addEntry(LogEntry entry, Effects effects) {
-        pipeline.addEntry(entry, effects, StateSummary.of(state));
-        uncommittedRecords.addRecords(state.getVersion(), effects);
+    private Decider createDecider() {
+        return new Decider(new StateWriter(state, version), clock.term(), uncommittedRecords, this::addEntry);
+    }
+
+    private void addEntry(AppliedEntry applied) {
+        pipeline.addEntry(applied, StateSummary.of(state));
+        lastEntry = applied;
+        version = applied.successor();
+        uncommittedRecords.addRecords(state.getVersion(), applied.effects());
     }
 }

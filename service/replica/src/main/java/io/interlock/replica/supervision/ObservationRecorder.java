@@ -4,11 +4,11 @@ import io.interlock.core.analysis.ShadowObserver;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.CommitListener;
-import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.sequencer.Sequencer;
 import java.util.List;
@@ -32,9 +32,9 @@ public final class ObservationRecorder implements CommitListener {
     }
 
     /** Takes each committed entry, after it was applied and before {@link #onCommit}. */
-    public void handleEntry(EncodedEntry entry) {
+    public void handleEntry(AppliedEntry applied, int entryBytes) {
         ObservationWorker current = worker;
-        if (current != null && !current.offerEntry(entry)) {
+        if (current != null && !current.offerEntry(applied, entryBytes)) {
             worker = null;
             updateWorker();
         }

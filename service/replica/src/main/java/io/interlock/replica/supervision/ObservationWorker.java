@@ -1,7 +1,7 @@
 package io.interlock.replica.supervision;
 
 import io.interlock.core.analysis.ShadowObserver;
-import io.interlock.replica.commit.EncodedEntry;
+import io.interlock.core.state.AppliedEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,12 +20,17 @@ final class ObservationWorker {
     private static final long MAX_CHECKED_BACKLOG_BYTES = 4 << 20;
     private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
+    /** What the versions of a small entry retain at least. */
+    private static final int VERSION_BYTES = 1 << 10;
+
     private final ShadowObserver observer;
     private final Executor executor;
-    private final Queue<EncodedEntry> backlog = new ConcurrentLinkedQueue<>();
+    private final Queue<PendingEntry> backlog = new ConcurrentLinkedQueue<>();
     private final AtomicLong backlogBytes = new AtomicLong();
     private final BlockingQueue<ShadowObserver.Result> results = new LinkedBlockingQueue<>(MAX_UNLOGGED_RESULTS);
     private volatile boolean hasFailed;
+
+    private record PendingEntry(AppliedEntry applied, int bytes) {}
 
     ObservationWorker(ShadowObserver observer, Executor executor) {
         this.observer = observer;
@@ -33,12 +38,16 @@ final class ObservationWorker {
     }
 
     /** Returns false if this worker can no longer follow the log. */
-    boolean offerEntry(EncodedEntry entry) {
+    boolean offerEntry(AppliedEntry applied, int entryBytes) {
         if (hasFailed || backlogBytes.get() > MAX_BACKLOG_BYTES) {
             return false;
         }
-        backlog.add(entry);
-        if (backlogBytes.getAndAdd(entry.bytes().length) == 0) {
+        if (!ShadowObserver.mayReportMovement(applied.entry())) {
+            return true;
+        }
+        PendingEntry pending = new PendingEntry(applied, entryBytes + VERSION_BYTES);
+        backlog.add(pending);
+        if (backlogBytes.getAndAdd(pending.bytes()) == 0) {
             executor.execute(this::drainBacklog);
         }
         return true;
@@ -56,12 +65,12 @@ final class ObservationWorker {
 
     private void drainBacklog() {
         try {
-            EncodedEntry next;
+            PendingEntry next;
             do {
                 next = backlog.remove();
                 int maxCheckCount = backlogBytes.get() > MAX_CHECKED_BACKLOG_BYTES ? 0 : results.remainingCapacity();
-                observer.applyEntry(next.entry(), maxCheckCount).forEach(results::offer);
-            } while (backlogBytes.addAndGet(-next.bytes().length) > 0);
+                observer.observeEntry(next.applied(), maxCheckCount).forEach(results::offer);
+            } while (backlogBytes.addAndGet(-next.bytes()) > 0);
         } catch (RuntimeException e) {
             LOGGER.error("Cannot observe the movements in shadow mode", e);
             hasFailed = true;

@@ -3,21 +3,18 @@ package io.interlock.replica.supervision;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.analysis.GridScanner;
-import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.replica.commit.ContextPool;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.sequencer.Sequencer;
-import io.interlock.replica.workers.StateWorkers;
 import io.interlock.transport.Cancellable;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs the leader's {@link GridScanner} on a worker, one scan at a time, and logs its findings. A copy of the state for each scan
- * would survive a young collection, and lengthen its pause.
- */
+/** Runs the leader's {@link GridScanner} in the background, one scan at a time, and logs its findings. */
 public final class ScanScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScanScheduler.class);
     private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(500);
@@ -25,48 +22,44 @@ public final class ScanScheduler {
     private static final int IDLE_FACTOR = 9;
 
     private final ReplicaContext context;
-    private final StateWorkers workers;
+    private final ContextPool contexts;
     private final Sequencer sequencer;
     private final GridScanner scanner = new GridScanner();
     private boolean isStopped;
 
-    private ScanScheduler(ReplicaContext context, StateWorkers workers, Sequencer sequencer) {
+    private ScanScheduler(ReplicaContext context, Sequencer sequencer) {
         this.context = context;
-        this.workers = workers;
+        contexts = new ContextPool(context.environment().models());
         this.sequencer = sequencer;
     }
 
     /** Starts scanning. Cancel the result on the state thread when the term of {@code sequencer} ends. */
-    public static Cancellable start(ReplicaContext context, StateWorkers workers, Sequencer sequencer) {
-        ScanScheduler scheduler = new ScanScheduler(context, workers, sequencer);
-        context.getLoop().schedule(MIN_INTERVAL_NS, scheduler::startScanAfterCommit);
+    public static Cancellable start(ReplicaContext context, Sequencer sequencer) {
+        ScanScheduler scheduler = new ScanScheduler(context, sequencer);
+        context.getLoop().schedule(MIN_INTERVAL_NS, scheduler::startScan);
         return () -> scheduler.isStopped = true;
     }
 
-    /** A scan reports what differs from the state that it reads, which must therefore have the previous findings. */
-    private void startScanAfterCommit() {
-        sequencer.runAfterCommit(this::startScan);
-    }
-
+    /** A scan reports what differs from the version that it reads, which must therefore have the previous findings. */
     private void startScan() {
         if (isStopped) {
             return;
         }
         long startNs = context.getLoop().getMonotonicTimeNs();
-        CompletableFuture<EntryContent.@Nullable Findings> result = new CompletableFuture<>();
-        // The workers get their entries from the committed state, so they then have every entry that is committed now.
-        context.committed()
-                .execute(() ->
-                        workers.submitBackgroundTask(state -> runScan(state, result), () -> result.complete(null)));
-        var unused = result.thenAcceptAsync(findings -> finishScan(findings, startNs), context.getLoop());
+        StateVersion version = sequencer.getSpeculativeVersion();
+        context.environment().backgroundExecutor().execute(() -> {
+            EntryContent.Findings findings = scanVersion(version);
+            context.getLoop().execute(() -> finishScan(findings, startNs));
+        });
     }
 
-    private void runScan(InterlockState state, CompletableFuture<EntryContent.@Nullable Findings> result) {
+    private EntryContent.@Nullable Findings scanVersion(StateVersion version) {
         try {
-            result.complete(scanner.scanGrid(state));
+            return contexts.runOn(version, state -> Optional.ofNullable(scanner.scanGrid(state)))
+                    .orElse(null);
         } catch (RuntimeException e) {
             LOGGER.error("The scan for alarms failed", e);
-            result.complete(null);
+            return null;
         }
     }
 
@@ -74,9 +67,7 @@ public final class ScanScheduler {
         long durationNs = context.getLoop().getMonotonicTimeNs() - startNs;
         // The upper bound keeps a pause of the process from being charged to the scan.
         context.getLoop()
-                .schedule(
-                        Math.clamp(IDLE_FACTOR * durationNs, MIN_INTERVAL_NS, 4 * MIN_INTERVAL_NS),
-                        this::startScanAfterCommit);
+                .schedule(Math.clamp(IDLE_FACTOR * durationNs, MIN_INTERVAL_NS, 4 * MIN_INTERVAL_NS), this::startScan);
         EntryContent.Findings rebased = findings == null || isStopped
                 ? null
                 : scanner.rebaseFindings(findings, sequencer.getSpeculativeState());

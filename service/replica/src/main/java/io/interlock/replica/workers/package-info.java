@@ -1,2 +1,2 @@
-/** Threads with their own copies of the committed state, which verify decisions and search for hard proofs. */
+/** The threads that verify decisions and search for hard proofs, on published versions of the state. */
 package io.interlock.replica.workers;

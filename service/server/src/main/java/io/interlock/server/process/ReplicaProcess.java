@@ -66,7 +66,7 @@ public final class ReplicaProcess implements AutoCloseable {
     /** Archiving, a snapshot, two model compilations, the alarm scan and shadow observations can run at once. */
     private static final int BACKGROUND_THREAD_COUNT = 6;
 
-    /** Each worker has a copy of the state, and applies every entry. */
+    /** Each worker adds an evaluation context, whose permit index must follow every change. */
     private static final int MAX_WORKER_COUNT = 6;
 
     private static final int CORES_PER_REFUSAL_THREAD = 4;

@@ -26,8 +26,10 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -82,7 +84,7 @@ final class DecisionWarmUp {
     DecisionWarmUp(EncodedModel encodedModel, ModelCache models) {
         leader = new InterlockState(models);
         follower = new InterlockState(models);
-        decider = new Decider(leader, WarmUpField.TERM, ArchiveLookup.EMPTY, (entry, effects) -> replicateEntry(entry));
+        decider = new Decider(new StateWriter(leader), WarmUpField.TERM, ArchiveLookup.EMPTY, this::replicateEntry);
         decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         User user = new User(USER, List.of(Role.OPERATOR), true, List.of(), false);
         decider.decideBootstrap(new EntryContent.Bootstrap(
@@ -187,7 +189,8 @@ final class DecisionWarmUp {
         }
     }
 
-    private void replicateEntry(LogEntry entry) {
+    private void replicateEntry(AppliedEntry applied) {
+        LogEntry entry = applied.entry();
         if (entry.content() instanceof EntryContent.Answer) {
             LogEntry decoded = BinaryCodec.decode(BinaryCodec.encode(entry), LogEntry.class);
             String mismatch =
@@ -196,7 +199,7 @@ final class DecisionWarmUp {
                 throw new IllegalStateException(mismatch);
             }
         }
-        follower.applyEntry(entry, WarmUpField.TERM);
+        follower.moveToVersion(applied.successor());
     }
 
     /** A queue also advances while its items block all new ones. */

@@ -11,6 +11,7 @@ import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
@@ -57,12 +58,12 @@ final class MeasuringLeader implements ConnectionHandler {
         startNs = loop.getMonotonicTimeNs();
         unlinkedStations = new CountDownLatch(catalog.stations().size());
         decider = new Decider(
-                new InterlockState(new ModelCache(ModelCodec::decodeModel)),
+                new StateWriter(new InterlockState(new ModelCache(ModelCodec::decodeModel))),
                 TERM,
                 ArchiveLookup.EMPTY,
-                (entry, effects) -> {
+                applied -> {
                     entryCount.increment();
-                    entryBytes.add(BinaryCodec.encode(entry).length);
+                    entryBytes.add(BinaryCodec.encode(applied.entry()).length);
                 });
         decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         decider.decideBootstrap(

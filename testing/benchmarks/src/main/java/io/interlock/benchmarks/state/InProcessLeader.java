@@ -17,6 +17,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.generator.physics.PhysicalGrid;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class InProcessLeader {
     /** The users "first" and "second" have all roles. */
     public InProcessLeader(EncodedModel model, ModelCache models) {
         state = new InterlockState(models);
-        decider = new Decider(state, 1, ArchiveLookup.EMPTY, (entry, effects) -> {});
+        decider = new Decider(new StateWriter(state), 1, ArchiveLookup.EMPTY, applied -> {});
         decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         decider.decideBootstrap(new EntryContent.Bootstrap(
                 1, model, RuleModes.DEFAULTS, List.of(createAccount("first"), createAccount("second"))));

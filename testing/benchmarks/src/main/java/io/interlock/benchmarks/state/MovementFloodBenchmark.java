@@ -14,6 +14,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -39,10 +40,10 @@ public final class MovementFloodBenchmark {
 
     private final InterlockState state = new InterlockState(new ModelCache(ModelCodec::decodeModel));
     private final Decider decider = new Decider(
-            state,
+            new StateWriter(state),
             1,
             ArchiveLookup.EMPTY,
-            (entry, effects) -> this.eventCount += effects.events().size());
+            applied -> this.eventCount += applied.effects().events().size());
     private final Random random = new Random(1);
     private final GridModel model;
     private final long[] sequences;

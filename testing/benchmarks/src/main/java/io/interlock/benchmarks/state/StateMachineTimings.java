@@ -33,6 +33,7 @@ import io.interlock.core.planning.ScheduleChecker;
 import io.interlock.core.planning.outage.Planner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -54,7 +55,7 @@ public final class StateMachineTimings {
 
     private final ModelCache models = new ModelCache(ModelCodec::decodeModel);
     private final InterlockState state = new InterlockState(models);
-    private final Decider decider = new Decider(state, 1, ArchiveLookup.EMPTY, (entry, effects) -> {});
+    private final Decider decider = new Decider(new StateWriter(state), 1, ArchiveLookup.EMPTY, applied -> {});
     private final Random random = new Random(1);
     private final ModelDefinition definition;
     private final List<String> stations;

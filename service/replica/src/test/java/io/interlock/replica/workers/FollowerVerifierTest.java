@@ -9,26 +9,23 @@ import io.interlock.core.decider.Decider;
 import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.ReplicaMetrics;
 import io.interlock.replica.commit.TestStates;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class StateWorkersTest {
+class FollowerVerifierTest {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ReplicaMetrics metrics = ReplicaMetrics.registerMeters(new SimpleMeterRegistry());
     private boolean hasRecentState = true;
-    private final StateWorkers workers =
-            new StateWorkers(List.of(tasks::add, tasks::add), metrics, () -> hasRecentState, (message, cause) -> {
-                throw new AssertionError(message, cause);
-            });
     private final InterlockState state = TestStates.createSingleBreakerState();
-    private final Decider decider =
-            new Decider(state, 0, ArchiveLookup.EMPTY, (entry, effects) -> workers.addEntry(entry, state));
+    private final StateWorkers workers = new StateWorkers(List.of(tasks::add, tasks::add), state.models);
+    private final FollowerVerifier verifier = new FollowerVerifier(workers, metrics, () -> hasRecentState);
+    private final Decider decider = new Decider(new StateWriter(state), 0, ArchiveLookup.EMPTY, verifier::addEntry);
 
     @Test
     void verifiesEachDecisionOnce() {
@@ -50,6 +47,7 @@ class StateWorkersTest {
             state.getTopology().setReading(0, Reading.CLOSED);
             decideCommands(1);
             state.getTopology().setReading(0, reading);
+            logTick();
         }
         runWorkers();
 
@@ -58,7 +56,7 @@ class StateWorkersTest {
 
     @Test
     void skipsTheDecisionsOfItsOwnTerm() {
-        workers.setOwnTerm(0);
+        verifier.setOwnTerm(0);
         logTick();
         decideCommands(3);
         runWorkers();
@@ -69,33 +67,40 @@ class StateWorkersTest {
 
     @Test
     void countsWhatItSkipsBehindABacklogAndThenResumes() {
-        for (int count = 0; count <= StateWorkers.MAX_PENDING_ENTRIES; count++) {
-            logTick();
-        }
-        decideCommands(2);
-        assertThat(workers.hasState()).isFalse();
+        decideCommands(FollowerVerifier.MAX_PENDING_DECISIONS + 2);
         runWorkers();
         logTick();
         decideCommands(3);
         runWorkers();
 
         assertThat(metrics.unverifiedDecisions().count()).isEqualTo(2);
-        assertThat(metrics.verifiedDecisions().count()).isEqualTo(3);
+        assertThat(metrics.verifiedDecisions().count()).isEqualTo(FollowerVerifier.MAX_PENDING_DECISIONS + 3);
         assertThat(metrics.verificationMismatches().count()).isZero();
     }
 
     @Test
-    void runsATaskOnAllAddedEntriesOnceTheReplicaHasCaughtUp() {
-        List<Long> versions = new ArrayList<>();
+    void startsOnceTheReplicaHasCaughtUp() {
         hasRecentState = false;
-        logTick();
-        workers.submitTask(copy -> versions.add(copy.getVersion()), () -> versions.add(-1L));
-
-        hasRecentState = true;
         decideCommands(2);
-        workers.submitTask(copy -> versions.add(copy.getVersion()), () -> versions.add(-2L));
+        hasRecentState = true;
+        decideCommands(3);
         runWorkers();
-        assertThat(versions).containsExactly(-1L, state.getVersion(), -2L);
+
+        assertThat(metrics.unverifiedDecisions().count()).isEqualTo(2);
+        assertThat(metrics.verifiedDecisions().count()).isEqualTo(3);
+    }
+
+    @Test
+    void skipsItsBacklogForTheSearchOfANewLeader() {
+        decideCommands(3);
+        verifier.startWorkers();
+        workers.submitUrgentTask(() -> {}, () -> {});
+        runWorkers();
+        decideCommands(1);
+        runWorkers();
+
+        assertThat(metrics.unverifiedDecisions().count()).isEqualTo(3);
+        assertThat(metrics.verifiedDecisions().count()).isOne();
     }
 
     private void logTick() {
@@ -110,7 +115,7 @@ class StateWorkersTest {
     }
 
     private void runWorkers() {
-        workers.sendEntries();
+        verifier.startWorkers();
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }

@@ -1,0 +1,114 @@
+package io.interlock.replica.workers;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.decider.DecisionVerifier;
+import io.interlock.core.state.AppliedEntry;
+import io.interlock.core.state.StateVersion;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.replica.ReplicaMetrics;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the committed decisions of other replicas again, each on the version that it names. A mismatch raises an alert; the
+ * logged outcome stands. Behind a backlog it skips decisions, so it never delays the log. Thread-safe.
+ */
+public final class FollowerVerifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerVerifier.class);
+
+    /** Each pending decision retains the pages that later entries have replaced, about 10 kB on a large grid. */
+    static final int MAX_PENDING_DECISIONS = 8_192;
+
+    /** Each further worker must update another permit index, so it starts only behind this many more decisions. */
+    private static final int DECISIONS_PER_WORKER = 64;
+
+    private final StateWorkers workers;
+    private final ReplicaMetrics metrics;
+    private final BooleanSupplier hasRecentState;
+    private final ArrayDeque<PendingDecision> pendingDecisions = new ArrayDeque<>();
+    private long ownTerm = -1;
+    private int activeWorkerCount;
+    private boolean isKeepingUp;
+
+    private record PendingDecision(StateVersion predecessor, LogEntry entry, Decision decision) {}
+
+    /** {@code hasRecentState} is false while the replica catches up, for which it needs all its cores. */
+    public FollowerVerifier(StateWorkers workers, ReplicaMetrics metrics, BooleanSupplier hasRecentState) {
+        this.workers = workers;
+        this.metrics = metrics;
+        this.hasRecentState = hasRecentState;
+    }
+
+    /** Excludes the decisions of {@code term}, in which this replica leads. */
+    public synchronized void setOwnTerm(long term) {
+        ownTerm = term;
+    }
+
+    public synchronized void addEntry(AppliedEntry applied) {
+        isKeepingUp = isKeepingUp
+                ? pendingDecisions.size() < MAX_PENDING_DECISIONS
+                : pendingDecisions.size() < MAX_PENDING_DECISIONS / 2 && hasRecentState.getAsBoolean();
+        LogEntry entry = applied.entry();
+        if (entry.term() != ownTerm
+                && entry.content() instanceof EntryContent.Answer answer
+                && answer.receipt().reply() instanceof Decision decision) {
+            if (isKeepingUp) {
+                pendingDecisions.add(new PendingDecision(applied.predecessor(), entry, decision));
+            } else {
+                metrics.unverifiedDecisions().increment();
+            }
+        }
+    }
+
+    /** Starts the workers that the added decisions need. One call for many saves the cost of waking a thread for each. */
+    public synchronized void startWorkers() {
+        int neededCount =
+                Math.min(workers.getWorkerCount(), Math.ceilDiv(pendingDecisions.size(), DECISIONS_PER_WORKER));
+        for (; activeWorkerCount < neededCount; activeWorkerCount++) {
+            workers.submitBackgroundTask(this::verifyPendingDecisions);
+        }
+    }
+
+    private void verifyPendingDecisions() {
+        for (PendingDecision pending = takeDecision(); pending != null; pending = takeDecision()) {
+            verifyDecision(pending);
+        }
+    }
+
+    private synchronized @Nullable PendingDecision takeDecision() {
+        // A new leader's requests do not wait for the decisions of its predecessor.
+        if (workers.hasUrgentTask()) {
+            metrics.unverifiedDecisions().increment(pendingDecisions.size());
+            pendingDecisions.clear();
+        }
+        activeWorkerCount -= pendingDecisions.isEmpty() ? 1 : 0;
+        return pendingDecisions.poll();
+    }
+
+    private void verifyDecision(PendingDecision pending) {
+        String decisionId = pending.decision().decisionId();
+        try {
+            boolean isVerified = workers.getContexts().runOn(pending.predecessor(), state -> {
+                if (!DecisionVerifier.canReplayDecision(state, pending.decision())) {
+                    return false;
+                }
+                String mismatch = DecisionVerifier.findMismatch(state, pending.entry());
+                if (mismatch != null) {
+                    metrics.verificationMismatches().increment();
+                    LOGGER.error("Decision {} differs from this replica's result: {}", decisionId, mismatch);
+                }
+                return true;
+            });
+            (isVerified ? metrics.verifiedDecisions() : metrics.unverifiedDecisions()).increment();
+        } catch (RuntimeException e) {
+            // Halting here would stop every follower at the same entry, although the entry itself applies.
+            metrics.verificationMismatches().increment();
+            metrics.verifiedDecisions().increment();
+            LOGGER.error("Decision {} could not be verified", decisionId, e);
+        }
+    }
+}
