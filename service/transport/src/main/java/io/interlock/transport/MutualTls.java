@@ -5,15 +5,20 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -50,11 +55,25 @@ final class MutualTls {
     private final TlsFiles files;
     private final SslContext serverContext;
     private final SslContext clientContext;
+    private final KeyManagerFactory keyManager;
+
+    /** The name that the server's certificate must have instead of an {@link Identity}. */
+    private final @Nullable String foreignName;
+
+    /** Shared by all copies, because a context for each of thousands of stations would take seconds to build. */
+    private final Map<ClientSettings, SslContext> clientContexts;
+
+    private record ClientSettings(
+            boolean allowsTls12,
+            List<String> additionalCipherSuites,
+            @Nullable Path foreignAuthority) {}
 
     MutualTls(TlsFiles files, String... protocols) {
         this.files = files;
+        foreignName = null;
+        clientContexts = new ConcurrentHashMap<>();
         try {
-            KeyManagerFactory keyManager = KeyManagers.loadKeyManager(files);
+            keyManager = KeyManagers.loadKeyManager(files);
             serverContext = buildContext(
                     SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), files, protocols);
             // The identity in the certificate is checked instead of the host name.
@@ -65,6 +84,47 @@ final class MutualTls {
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new UncheckedIOException(
                     "cannot load the TLS files of " + files.certificate() + ": " + e, new IOException(e));
+        }
+    }
+
+    private MutualTls(MutualTls original, DialOptions options) {
+        DialOptions.ForeignCertificate foreign = options.foreignCertificate();
+        files = original.files;
+        keyManager = original.keyManager;
+        serverContext = original.serverContext;
+        clientContexts = original.clientContexts;
+        foreignName = foreign == null ? null : foreign.name();
+        clientContext = clientContexts.computeIfAbsent(
+                new ClientSettings(
+                        options.allowsTls12(),
+                        options.additionalCipherSuites(),
+                        foreign == null ? null : foreign.authority()),
+                original::buildClientContext);
+    }
+
+    MutualTls withDialOptions(DialOptions options) {
+        return new MutualTls(this, options);
+    }
+
+    private SslContext buildClientContext(ClientSettings settings) {
+        Path authority = Objects.requireNonNullElse(settings.foreignAuthority(), files.caCertificate());
+        try {
+            return SslContextBuilder.forClient()
+                    // Stations renegotiate TLS 1.2 periodically, which Netty's BoringSSL engine answers by closing.
+                    .sslProvider(settings.allowsTls12() ? SslProvider.JDK : null)
+                    .keyManager(keyManager)
+                    .endpointIdentificationAlgorithm(settings.foreignAuthority() == null ? null : "HTTPS")
+                    .trustManager(authority.toFile())
+                    .protocols(settings.allowsTls12() ? List.of("TLSv1.3", "TLSv1.2") : List.of("TLSv1.3"))
+                    .ciphers(
+                            Stream.concat(CIPHER_SUITES.stream(), settings.additionalCipherSuites().stream())
+                                    .distinct()
+                                    .toList(),
+                            SupportedCipherSuiteFilter.INSTANCE)
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new UncheckedIOException(
+                    "cannot load the certificate authority " + authority + ": " + e, new IOException(e));
         }
     }
 
@@ -83,8 +143,10 @@ final class MutualTls {
     /** {@code expectedPeer} is null for an accepted connection. */
     SslHandler createHandler(ByteBufAllocator allocator, @Nullable Identity expectedPeer) {
         boolean dialsReplica = expectedPeer != null && expectedPeer.role() == Identity.Role.REPLICA;
-        SslHandler handler = (expectedPeer == null ? serverContext : clientContext)
-                .newHandler(allocator, dialsReplica ? REPLICA_HANDSHAKE_EXECUTOR : HANDSHAKE_EXECUTOR);
+        SslHandler handler = expectedPeer != null && foreignName != null
+                ? clientContext.newHandler(allocator, foreignName, /* peerPort= */ -1, HANDSHAKE_EXECUTOR)
+                : (expectedPeer == null ? serverContext : clientContext)
+                        .newHandler(allocator, dialsReplica ? REPLICA_HANDSHAKE_EXECUTOR : HANDSHAKE_EXECUTOR);
         handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
         return handler;
     }

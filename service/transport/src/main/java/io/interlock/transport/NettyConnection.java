@@ -28,12 +28,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Null for an accepted connection. */
     private final @Nullable Identity expectedPeer;
 
+    /** True if the handshake checks a name that stands for {@link #expectedPeer}. */
+    private final boolean hasForeignCertificate;
+
     private @Nullable Identity peer;
     private @Nullable String closeReason;
     private boolean wasOpened;
     private boolean isFlushScheduled;
 
-    NettyConnection(Channel channel, Framing framing, ConnectionHandler handler, @Nullable Identity expectedPeer) {
+    NettyConnection(
+            Channel channel,
+            Framing framing,
+            ConnectionHandler handler,
+            @Nullable Identity expectedPeer,
+            boolean hasForeignCertificate) {
+        this.hasForeignCertificate = hasForeignCertificate;
         this.channel = channel;
         this.framing = framing;
         this.handler = handler;
@@ -123,8 +132,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             close("TLS handshake failed: " + describeError(handshake.cause()));
             return;
         }
-        peer = MutualTls.readPeerIdentity(
-                channel.pipeline().get(SslHandler.class).engine().getSession());
+        peer = hasForeignCertificate
+                ? expectedPeer
+                : MutualTls.readPeerIdentity(
+                        channel.pipeline().get(SslHandler.class).engine().getSession());
         if (expectedPeer != null && !expectedPeer.equals(peer)) {
             close("the peer is " + peer + ", expected " + expectedPeer);
         } else {

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** TCP connections on {@link NettyEventLoop}s. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty returns the same future from addListener and close.
 public final class NettyNetwork implements Network {
-    private static final int CONNECT_TIMEOUT_MS = 2_000;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
     private static final WriteBufferWaterMark SEND_WATERMARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
 
@@ -48,8 +47,15 @@ public final class NettyNetwork implements Network {
 
     private final @Nullable MutualTls tls;
 
+    private final @Nullable DialOptions dialOptions;
+
     private NettyNetwork(@Nullable MutualTls tls) {
+        this(tls, null);
+    }
+
+    private NettyNetwork(@Nullable MutualTls tls, @Nullable DialOptions dialOptions) {
         this.tls = tls;
+        this.dialOptions = dialOptions;
     }
 
     public static NettyNetwork createWithTls(TlsFiles files) {
@@ -102,17 +108,20 @@ public final class NettyNetwork implements Network {
         Bootstrap bootstrap = new Bootstrap()
                 .group(((NettyEventLoop) loop).getDelegate())
                 .channel(SocketTransport.SELECTED.channelType())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .disableResolver()
                 .handler(createInitializer(framing, () -> handler, expectedPeer));
+        if (dialOptions != null) {
+            SocketTransport.SELECTED.retransmissionLimiter().accept(bootstrap, dialOptions.maxRetransmissionMs());
+        }
         RESOLVER.execute(() -> {
             InetSocketAddress resolvedAddress = Addresses.resolve(unresolvedAddress);
-            loop.execute(() -> bootstrap.connect(resolvedAddress).addListener(attempt -> {
-                if (!attempt.isSuccess()) {
-                    loop.execute(() -> handler.onClose(
-                            "cannot connect to " + address + ": " + NettyConnection.describeError(attempt.cause())));
-                }
-            }));
+            ConnectRace race = new ConnectRace(
+                    bootstrap,
+                    resolvedAddress,
+                    cause -> loop.execute(() -> handler.onClose(
+                            "cannot connect to " + address + ": " + NettyConnection.describeError(cause))));
+            loop.execute(() ->
+                    race.start(dialOptions == null ? ConnectRace.RETRY_INTERVAL_MS : dialOptions.connectTimeoutMs()));
         });
     }
 
@@ -126,8 +135,8 @@ public final class NettyNetwork implements Network {
     }
 
     @Override
-    public Network allowTls12() {
-        return selectProtocols("TLSv1.3", "TLSv1.2");
+    public Network withDialOptions(DialOptions options) {
+        return new NettyNetwork(tls == null ? null : tls.withDialOptions(options), options);
     }
 
     /** Returns a network with the same identity that negotiates only the TLS versions {@code protocols}. */
@@ -161,7 +170,12 @@ public final class NettyNetwork implements Network {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                NettyConnection connection = new NettyConnection(channel, framing, handlerFactory.get(), expectedPeer);
+                NettyConnection connection = new NettyConnection(
+                        channel,
+                        framing,
+                        handlerFactory.get(),
+                        expectedPeer,
+                        dialOptions != null && dialOptions.foreignCertificate() != null);
                 ChannelConfig config = channel.config();
                 config.setWriteBufferWaterMark(SEND_WATERMARK);
                 config.setRecvByteBufAllocator(new ReadAnnouncingAllocator(connection::notifyReadable));

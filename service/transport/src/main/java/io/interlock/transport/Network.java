@@ -34,8 +34,8 @@ public interface Network {
         return address;
     }
 
-    /** Returns a network with the same identity that also negotiates TLS 1.2, with ECDHE and AEAD cipher suites only. */
-    default Network allowTls12() {
+    /** Returns a network with the same identity whose {@link #connect} applies {@code options}. */
+    default Network withDialOptions(DialOptions options) {
         return this;
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.transport;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -13,15 +14,21 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.function.ObjIntConsumer;
 import jdk.net.ExtendedSocketOptions;
 
-/** One of Netty's socket implementations. journal/gateway-transport.md compares them. */
+/**
+ * One of Netty's socket implementations. journal/gateway-transport.md compares them.
+ *
+ * @param retransmissionLimiter applies {@link DialOptions#maxRetransmissionMs}. NIO can only discard the data at the close
+ */
 record SocketTransport(
         IoHandlerFactory ioHandlerFactory,
         Class<? extends ServerChannel> serverChannelType,
         Class<? extends Channel> channelType,
         ChannelOption<Integer> keepAliveIdleOption,
-        ChannelOption<Integer> keepAliveIntervalOption) {
+        ChannelOption<Integer> keepAliveIntervalOption,
+        ObjIntConsumer<Bootstrap> retransmissionLimiter) {
     /** Native epoll where its library loads, and Java's NIO elsewhere. */
     static final SocketTransport SELECTED = Epoll.isAvailable() ? createEpoll() : createNio();
 
@@ -31,7 +38,8 @@ record SocketTransport(
                 EpollServerSocketChannel.class,
                 EpollSocketChannel.class,
                 EpollChannelOption.TCP_KEEPIDLE,
-                EpollChannelOption.TCP_KEEPINTVL);
+                EpollChannelOption.TCP_KEEPINTVL,
+                (bootstrap, limitMs) -> bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, limitMs));
     }
 
     private static SocketTransport createNio() {
@@ -40,6 +48,7 @@ record SocketTransport(
                 NioServerSocketChannel.class,
                 NioSocketChannel.class,
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL));
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                (bootstrap, limitMs) -> bootstrap.option(ChannelOption.SO_LINGER, 0));
     }
 }

@@ -84,7 +84,9 @@ class NettyNetworkTest {
                 .listen(loop, address, FRAMING, () -> server);
         createNetwork(STATION).connect(loop, address, GATEWAY, FRAMING, client);
         assertThat(client.takeEvent()).startsWith("close TLS handshake failed");
-        createNetwork(STATION).allowTls12().connect(loop, address, GATEWAY, FRAMING, client);
+        createNetwork(STATION)
+                .withDialOptions(new DialOptions(2_000, 8_000, true, List.of(), null))
+                .connect(loop, address, GATEWAY, FRAMING, client);
         assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
     }
 

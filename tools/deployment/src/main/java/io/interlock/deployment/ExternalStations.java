@@ -49,7 +49,18 @@ public record ExternalStations(ObjectNode content, PointList pointList) {
             }
             pointList.stations().put(id, new PointList.StationAddresses(id, station.points()));
         }
-        return new ExternalStations(Json.read(file, ObjectNode.class), pointList);
+        ObjectNode content = Json.read(file, ObjectNode.class);
+        for (JsonNode station : content.path("stations")) {
+            // The gateways' files are in other directories.
+            if (station.path("certificate") instanceof ObjectNode certificate) {
+                certificate.put(
+                        "authority",
+                        file.toAbsolutePath()
+                                .resolveSibling(certificate.path("authority").asText())
+                                .toString());
+            }
+        }
+        return new ExternalStations(content, pointList);
     }
 
     /** Returns a copy of the settings of {@code stationId}, or null if the station is not external. */

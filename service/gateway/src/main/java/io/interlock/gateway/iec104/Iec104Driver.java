@@ -28,11 +28,7 @@ public record Iec104Driver(
     @Override
     public Cancellable start(DriverContext context) {
         List<StationDialer> dialers = new ArrayList<>();
-        boolean needsTls12 = outstations.stream()
-                .anyMatch(outstation -> outstation.getSettings().allowsTls12());
-        Network tls12Network = needsTls12 ? tlsNetwork.allowTls12() : tlsNetwork;
         for (Outstation outstation : outstations) {
-            Network secureNetwork = outstation.getSettings().allowsTls12() ? tls12Network : tlsNetwork;
             EventLoop loop =
                     context.loops().get(dialers.size() % context.loops().size());
             StationDialer dialer = new StationDialer(
@@ -40,7 +36,8 @@ public record Iec104Driver(
                     loop,
                     this,
                     outstation,
-                    outstation.getSettings().plaintext() ? plainNetwork : secureNetwork);
+                    (outstation.getSettings().plaintext() ? plainNetwork : tlsNetwork)
+                            .withDialOptions(outstation.createDialOptions()));
             dialers.add(dialer);
             dialer.scheduleAttempt();
         }

@@ -13,11 +13,14 @@ import io.interlock.iec104.link.LinkParameters;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.codec.Json;
 import io.interlock.transport.Addresses;
+import io.interlock.transport.DialOptions;
+import java.security.NoSuchAlgorithmException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +52,9 @@ public record Iec104Station(
         @Nullable Integer originatorAddress,
         @Nullable List<Integer> relayedTypes,
         @Nullable EventQueue eventQueue,
-        @Nullable Integer maxCacheAgeMs) {
+        @Nullable Integer maxCacheAgeMs,
+        DialOptions.@Nullable ForeignCertificate certificate,
+        @Nullable List<String> cipherSuites) {
     public Iec104Station {
         checkAddress("address", address);
         if (proxyAddress != null) {
@@ -58,6 +63,12 @@ public record Iec104Station(
         parseZone(timeZone);
         if (minTlsVersion != null && !List.of("1.2", "1.3").contains(minTlsVersion)) {
             throw new InvalidInputException("minTlsVersion is '" + minTlsVersion + "', expected '1.2' or '1.3'");
+        }
+        if (plaintext && (certificate != null || cipherSuites != null)) {
+            throw new InvalidInputException("plaintext is true, but certificate or cipherSuites is set");
+        }
+        if (cipherSuites != null) {
+            checkCipherSuites(cipherSuites, minTlsVersion);
         }
         checkNumber("commandQualifier", commandQualifier, 0, 3);
         checkNumber("originatorAddress", originatorAddress, 0, 255);
@@ -83,7 +94,7 @@ public record Iec104Station(
     public static Iec104Station of(String station, String address) {
         return new Iec104Station(
                 station, address, null, false, null, null, null, null, null, null, null, null, null, null, null, null,
-                null, null, null, null, null, null, null);
+                null, null, null, null, null, null, null, null, null);
     }
 
     /** Returns a copy in which {@code settings}, by their names in the configuration file, are replaced. */
@@ -148,6 +159,10 @@ public record Iec104Station(
         return "1.2".equals(minTlsVersion);
     }
 
+    List<String> listCipherSuites() {
+        return requireNonNullElse(cipherSuites, List.of());
+    }
+
     boolean usesCommandTimeTags() {
         return requireNonNullElse(commandTimeTags, true);
     }
@@ -167,6 +182,26 @@ public record Iec104Station(
 
     boolean readsMissingPoints() {
         return requireNonNullElse(readMissingPoints, false);
+    }
+
+    private static void checkCipherSuites(List<String> suites, @Nullable String minTlsVersion) {
+        if (!"1.2".equals(minTlsVersion)) {
+            throw new InvalidInputException("cipherSuites adds suites of TLS 1.2, so minTlsVersion must be '1.2'");
+        }
+        List<String> enabledSuites;
+        try {
+            enabledSuites =
+                    List.of(SSLContext.getDefault().getDefaultSSLParameters().getCipherSuites());
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the Java runtime has no TLS", exception);
+        }
+        for (String suite : suites) {
+            if (!enabledSuites.contains(suite)) {
+                throw new InvalidInputException("cipherSuites has '" + suite
+                        + "', expected an IANA name such as TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA256 that the Java runtime's"
+                        + " jdk.tls.disabledAlgorithms does not exclude");
+            }
+        }
     }
 
     private static ZoneId parseZone(@Nullable String timeZone) {

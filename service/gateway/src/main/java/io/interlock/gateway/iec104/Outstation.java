@@ -7,9 +7,11 @@ import io.interlock.iec104.link.LinkParameters;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointType;
+import io.interlock.transport.DialOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
  * @param defaultLink applies unless the stations have their own {@code link}
  */
 public record Outstation(List<ConfiguredStation> stations, LinkParameters defaultLink) {
+    private static final int MIN_RETRANSMISSION_MS = 1_000;
+
     public Outstation {
         Map<Integer, Iec104Station> settingsByCommonAddress = new HashMap<>();
         for (ConfiguredStation station : stations) {
@@ -64,6 +68,22 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         return requireNonNullElse(getSettings().link(), defaultLink);
     }
 
+    /** A command frame is sent by its deadline, so it must not be retransmitted for longer than {@code maxCommandDelayMs}. */
+    DialOptions createDialOptions() {
+        Iec104Station settings = getSettings();
+        int maxCommandDelayMs = stations.stream()
+                .mapToInt(station -> station.settings().getMaxCommandDelayMs())
+                .min()
+                .orElseThrow();
+        return new DialOptions(
+                getLinkParameters().t0Seconds() * 1_000,
+                // The last fifth is left for the transit and the station.
+                Math.max(MIN_RETRANSMISSION_MS, maxCommandDelayMs * 4 / 5),
+                settings.allowsTls12(),
+                settings.listCipherSuites(),
+                settings.certificate());
+    }
+
     public List<String> listProxyAddresses() {
         return stations.stream()
                 .flatMap(station -> Stream.ofNullable(station.settings().proxyAddress()))
@@ -78,6 +98,8 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
     private static void checkConnectionSettings(StationPair pair, LinkParameters defaultLink) {
         pair.requireEqual("plaintext", Iec104Station::plaintext);
         pair.requireEqual("minTlsVersion", Iec104Station::allowsTls12);
+        pair.requireEqual("cipherSuites", Iec104Station::listCipherSuites);
+        pair.requireEqual("certificate", settings -> Optional.ofNullable(settings.certificate()));
         pair.requireEqual("link", settings -> requireNonNullElse(settings.link(), defaultLink));
         pair.requireEqual("singleActiveConnection", Iec104Station::usesSingleActiveConnection);
         pair.requireEqual("eventQueue", settings -> settings.getProfile().eventQueue());

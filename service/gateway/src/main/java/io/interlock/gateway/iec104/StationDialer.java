@@ -98,7 +98,7 @@ final class StationDialer implements Cancellable {
         boolean isHandshakeFailure = !outstation.getSettings().plaintext() && !reason.startsWith("cannot connect");
         String problem = isHandshakeFailure
                 ? "no TLS connection (" + reason
-                        + "); check the station's certificate, or set minTlsVersion to \"1.2\" if it lacks TLS 1.3, or plaintext if it lacks TLS"
+                        + "); check the station's certificate, and set certificate if another authority issued it. Set minTlsVersion to \"1.2\" if it lacks TLS 1.3, cipherSuites if it lacks ECDHE, or plaintext if it lacks TLS"
                 : reason + "; check address";
         // Reporting one attempt of each round keeps the text constant.
         if (expectedStationIndex == 0) {
