@@ -14,7 +14,7 @@ import java.util.Map;
 final class Conflict {
     private final OracleState current;
     private final OracleState retained;
-    private final OracleState reclosable;
+    private final Permit record;
     private final OracleNetwork network;
     private final TestCommand permit;
     private final Phase phase;
@@ -23,7 +23,7 @@ final class Conflict {
     Conflict(OracleState state, Permit permit, TestCommand command) {
         current = state;
         retained = state.retainReadings(permit);
-        reclosable = retained.forgetTrippedBreakers(permit);
+        record = permit;
         network = state.network;
         this.permit = permit.command();
         phase = permit.phase();
@@ -38,13 +38,7 @@ final class Conflict {
                             && isProtecting(OracleCode.DISCONNECTOR_IN_TRAVEL)
                             && gainsViolation(retained, OracleCode.DISCONNECTOR_IN_TRAVEL));
         }
-        return phase == Phase.DISPATCHED
-                && listCountedRules().stream()
-                        .anyMatch(rule -> gainsViolation(
-                                rule == OracleCode.DISCONNECTOR_UNDER_LOAD || rule == OracleCode.DISCONNECTOR_CHARGING
-                                        ? reclosable
-                                        : retained,
-                                rule));
+        return phase == Phase.DISPATCHED && endangersPermit(retained);
     }
 
     boolean existsOnRetainedReadings() {
@@ -52,7 +46,12 @@ final class Conflict {
     }
 
     private boolean endangersPermit(OracleState state) {
-        return listCountedRules().stream().anyMatch(rule -> gainsViolation(state, rule));
+        return listCountedRules().stream()
+                .anyMatch(rule -> gainsViolation(
+                        rule == OracleCode.DISCONNECTOR_UNDER_LOAD || rule == OracleCode.DISCONNECTOR_CHARGING
+                                ? state.forgetTrippedBreakers(record)
+                                : state,
+                        rule));
     }
 
     private List<OracleCode> listCountedRules() {
@@ -116,7 +115,7 @@ final class Conflict {
         if (rule == OracleCode.TAGGED && phase == Phase.ISSUED) {
             // The check at dispatch covers the worlds in which an unknown point is open or dead.
             state.readings.keySet().forEach(point -> values.putIfAbsent(point, true));
-            outstanding.forEach(other -> values.remove(other.device()));
+            state.listMovableDevices(outstanding).forEach(values::remove);
         }
         OracleState combined = new OracleState(state, network);
         combined.putPermit(command, Phase.ISSUED);

@@ -123,13 +123,16 @@ public final class Oracle {
                 transition -> transition.violatesRule(rule));
     }
 
-    /** Returns whether, for some positions of the permitted devices, no value of the unknown readings avoids the rule. */
+    /** Returns whether, for some positions of the permitted and reclosing devices, no value of the unknown readings avoids the rule. */
     public boolean isViolationIndependentOfUnknowns(TestCommand command, OracleCode rule) {
-        List<TestCommand> outstanding = state.listOutstanding();
-        for (int positions = 0; positions < 1 << outstanding.size(); positions++) {
+        List<String> devices = state.listMovableDevices(state.listOutstanding()).stream()
+                .filter(device -> !device.equals(command.device())
+                        && !state.getReading(device).isUnknown())
+                .toList();
+        for (int positions = 0; positions < 1 << devices.size(); positions++) {
             Map<String, Boolean> values = getInitialValues(command, rule, List.of());
-            for (int index = 0; index < outstanding.size(); index++) {
-                values.replace(outstanding.get(index).device(), (positions & (1 << index)) != 0);
+            for (int index = 0; index < devices.size(); index++) {
+                values.put(devices.get(index), (positions & (1 << index)) != 0);
             }
             if (holdsInAllWorlds(command, values, transition -> transition.violatesRule(rule))) {
                 return true;
@@ -158,7 +161,18 @@ public final class Oracle {
                             .map(node -> new OracleColoring(state).getColor(node, values))
                             .anyMatch(color -> color.name().equals("UNDEFINED") || !color.isCertain());
         }
-        return existsWorld(values, world -> new Transition(state, command, world).violatesRule(rule));
+        return existsWorld(values, world -> new Transition(state, command, world).violatesRule(rule))
+                || (rule == OracleCode.DISCONNECTOR_IN_TRAVEL
+                        && network.isConnecting(command)
+                        && state.permits.stream().anyMatch(permit -> loadsAfterReclose(command, permit, outstanding)));
+    }
+
+    /** Returns whether {@code close} newly loads the disconnector of {@code permit} in a world in which later trips may have reclosed. */
+    private boolean loadsAfterReclose(TestCommand close, Permit permit, List<TestCommand> outstanding) {
+        return existsWorld(
+                withValue(state.forgetTrippedBreakers(permit).getValues(outstanding), close.device(), false),
+                world -> new Transition(state, close, world)
+                        .loadsDisconnector(permit.command().device()::equals));
     }
 
     private boolean violatesOpeningRule(TestCommand command, OracleCode rule, Map<String, Boolean> values) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The mutable input of an {@link Oracle}. Switches start in their normal positions and sensors start dead. The retained
@@ -34,6 +35,7 @@ public final class OracleState {
     final Map<String, OracleReading> readings = new LinkedHashMap<>();
     final List<Permit> permits = new ArrayList<>();
     final Set<String> heldNodes = new TreeSet<>();
+    final Set<String> reclosingBreakers = new TreeSet<>();
     final Set<String> portableEarthNodes = new TreeSet<>();
     private final Map<OracleCode, Mode> modes = new EnumMap<>(OracleCode.class);
 
@@ -51,6 +53,7 @@ public final class OracleState {
         readings.putAll(original.readings);
         permits.addAll(original.permits);
         heldNodes.addAll(original.heldNodes);
+        reclosingBreakers.addAll(original.reclosingBreakers);
         portableEarthNodes.addAll(original.portableEarthNodes);
         modes.putAll(original.modes);
     }
@@ -75,12 +78,24 @@ public final class OracleState {
         permits.forEach(permit -> permit.trippedBreakers().add(breaker));
     }
 
+    /** Starts or ends the time after a trip of {@code breaker} in which it may reclose by itself. */
+    public void setReclosing(String breaker, boolean isReclosing) {
+        setMembership(reclosingBreakers, breaker, isReclosing);
+    }
+
     /** Adds the permit for {@code command}, or changes its phase. ISSUED and DISPATCHED count as its last check. */
     public void putPermit(TestCommand command, Phase phase) {
         Map<String, OracleReading> known = new HashMap<>(readings);
         known.values().removeIf(OracleReading::isUnknown);
         removePermit(command);
         permits.add(new Permit(command, phase, known, new TreeSet<>()));
+    }
+
+    /** Ends the operating window of the dispatched {@code command}, which keeps its retained readings and its trips. */
+    public void markOverdue(TestCommand command) {
+        permits.replaceAll(permit -> permit.command().equals(command)
+                ? new Permit(command, Phase.OVERDUE, permit.lastKnown(), permit.trippedBreakers())
+                : permit);
     }
 
     public void removePermit(TestCommand command) {
@@ -114,9 +129,12 @@ public final class OracleState {
         return retained;
     }
 
-    /** Returns this state with each breaker unknown that has tripped since the last check of {@code permit}. */
+    /** Returns this state with each breaker unknown that has tripped since the dispatch of {@code permit}, and then each live sensor too. */
     OracleState forgetTrippedBreakers(Permit permit) {
-        OracleState copy = new OracleState(this, network);
+        if (permit.phase() == Phase.ISSUED || permit.trippedBreakers().isEmpty()) {
+            return this;
+        }
+        OracleState copy = forgetLiveSensors();
         permit.trippedBreakers().forEach(breaker -> copy.readings.put(breaker, OracleReading.UNAVAILABLE));
         return copy;
     }
@@ -130,21 +148,35 @@ public final class OracleState {
         return copy;
     }
 
-    /** Returns the value of each point that is known and has no command in {@code outstanding}. */
+    /** Returns the value of each point that is known, has no command in {@code outstanding}, and cannot reclose. */
     Map<String, Boolean> getValues(List<TestCommand> outstanding) {
+        Map<String, Boolean> values = getKnownValues();
+        listMovableDevices(outstanding).forEach(values::remove);
+        return values;
+    }
+
+    /** Lists the devices of {@code outstanding}, and the open breakers that may reclose. */
+    List<String> listMovableDevices(List<TestCommand> outstanding) {
+        return Stream.concat(
+                        outstanding.stream().map(TestCommand::device),
+                        reclosingBreakers.stream().filter(breaker -> getReading(breaker) == OracleReading.INACTIVE))
+                .distinct()
+                .toList();
+    }
+
+    Map<String, Boolean> getKnownValues() {
         Map<String, Boolean> values = new HashMap<>();
         readings.forEach((point, reading) -> {
             if (!reading.isUnknown()) {
                 values.put(point, reading == OracleReading.ACTIVE);
             }
         });
-        outstanding.forEach(command -> values.remove(command.device()));
         return values;
     }
 
-    /** Returns the values after each subset of {@code commands}. */
+    /** Returns the values after each subset of {@code commands}, with each tripped breaker as it reads. */
     List<Map<String, Boolean>> listSubsets(List<TestCommand> commands) {
-        List<Map<String, Boolean>> subsets = new ArrayList<>(List.of(getValues(List.of())));
+        List<Map<String, Boolean>> subsets = new ArrayList<>(List.of(getKnownValues()));
         for (TestCommand command : commands) {
             for (Map<String, Boolean> values : List.copyOf(subsets)) {
                 subsets.add(Worlds.withValue(values, command.device(), command.isClose()));
@@ -163,7 +195,7 @@ public final class OracleState {
 
     @Override
     public String toString() {
-        return "permits %s%nholds %s%nportable earths %s%nmodes %s"
-                .formatted(permits, heldNodes, portableEarthNodes, modes);
+        return "permits %s%nholds %s%nportable earths %s%nreclosing %s%nmodes %s"
+                .formatted(permits, heldNodes, portableEarthNodes, reclosingBreakers, modes);
     }
 }

@@ -39,6 +39,8 @@ enum MessageTemplate {
     UNKNOWN_SENSOR("{device} may be wrong ({cause})"),
     OUTSTANDING_PERMIT("{holder} holds permit {permit} to {command}"),
     MAY_RECLOSE("The tripped {device} may reclose"),
+    RECLOSED("the tripped {device} may reclose"),
+    NOT_RECLOSED("the tripped {device} may be open"),
     SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe, and it could {hazard}"),
     BASIS("Permitted because {readings}{age}."),
     NO_RULE_VIOLATED("Permitted because no rule restricts this command here."),

@@ -76,6 +76,10 @@ final class ReasonFactory {
         List<Reason> reasons = new ArrayList<>();
         for (Claim claim : violations) {
             RuleMode mode = Rules.getMode(modes, claim.rule(), model, movement);
+            if (claim.kind() == Claim.Kind.PASSES_AFTER_RECLOSE) {
+                addRecloseReason(claim, mode, reasons);
+                continue;
+            }
             switch (claim.rule()) {
                 case UNDEFINED_AREA -> reasons.add(explainUndefinedArea(claim, mode));
                 case TAGGED -> reasons.addAll(0, explainHolds(claim));
@@ -247,6 +251,26 @@ final class ReasonFactory {
             }
         }
         return reasons;
+    }
+
+    /** Adds nothing if one of {@code reasons} already forbids loading that disconnector, or locks the rule. */
+    private void addRecloseReason(Claim claim, RuleMode mode, List<Reason> reasons) {
+        int device = requireNonNull(claim.permit()).command().device();
+        String id = model.getPoints().getId(device);
+        if (reasons.stream()
+                .anyMatch(reason -> reason.code() == claim.rule()
+                        && (!reason.allowsOverride()
+                                || reason.path().getLast().id().equals(id)))) {
+            return;
+        }
+        Dependency world = analyzeDependency(claim, search.getSolution(claim));
+        IntList points = new IntArrayList(world.points());
+        points.add(device);
+        Dependency dependency =
+                new Dependency(Certainty.POSSIBLE, true, points, world.activePoints(), world.isUndecided());
+        Evidence evidence = new EvidencePath(state, movement, dependency).traceToDevice(View.CONDUCTING, device);
+        reasons.add(writer.createReason(
+                claim.rule(), mode, dependency, new ViolationDetail(MessageTemplate.DISCONNECTOR_IN_TRAVEL, evidence)));
     }
 
     private Reason explainDisconnector(Claim claim, Solution solution, Dependency dependency, RuleMode mode) {

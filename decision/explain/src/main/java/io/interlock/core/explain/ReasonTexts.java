@@ -53,6 +53,10 @@ final class ReasonTexts {
             return describePermit(MessageTemplate.OUTSTANDING_PERMIT, cause.permit(), ReasonCode.PERMIT_CONFLICT);
         }
         Reference device = Reference.ofPoint(model, cause.point());
+        if (UncertainCause.isTripped(state, cause.point())) {
+            MessageTemplate template = cause.isActive() ? MessageTemplate.RECLOSED : MessageTemplate.NOT_RECLOSED;
+            return ReasonClause.of(template.formatText(Map.of("device", device.text())), device);
+        }
         MessageTemplate template =
                 model.isSwitch(cause.point()) ? MessageTemplate.UNKNOWN_SWITCH : MessageTemplate.UNKNOWN_SENSOR;
         String position = cause.isActive() ? "closed" : "open";
@@ -89,7 +93,7 @@ final class ReasonTexts {
             case UNCONFIRMED -> "change not yet confirmed";
             case COMMAND_PENDING -> "the station is executing a command";
             case UNREACHABLE -> "station unreachable, " + age;
-            case LIVE -> "a synchronizing close trusts no sensor";
+            case LIVE -> "its voltage may be about to go";
             case OPEN, CLOSED, DEAD -> throw new IllegalArgumentException("point " + point + " has a known reading");
         };
     }

@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the cause and the remedy that a {@link Reason} states. It runs no search. */
@@ -67,19 +66,15 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
     Reason createConflictReason(OutstandingCommand permit, ReasonCode rule, Dependency dependency) {
         ReasonClause finding = texts.describePermit(MessageTemplate.PERMIT_CONFLICT, permit, rule);
         int[] decidingPoints = listUncertainPoints(dependency);
-        OptionalInt tripped = Arrays.stream(decidingPoints)
-                .filter(this::isUncertainOnlyByTrip)
-                .findFirst();
+        ReasonClause reclosing = describeReclosing(decidingPoints);
         int[] points = Arrays.stream(decidingPoints)
-                .filter(point -> !isUncertainOnlyByTrip(point))
+                .filter(point -> !UncertainCause.isTripped(state, point))
                 .toArray();
         UncertainCause cause = UncertainCause.selectCause(state, points, dependency.activePoints(), null);
         if (dependency.isUndecided()) {
             finding = finding.withDetail(ReasonClause.of("Too many positions are uncertain to exclude that"));
-        } else if (tripped.isPresent()) {
-            Reference breaker = Reference.ofPoint(state.getModel(), tripped.getAsInt());
-            finding = finding.withDetail(
-                    ReasonClause.of(MessageTemplate.MAY_RECLOSE.formatText(Map.of("device", breaker.text())), breaker));
+        } else if (reclosing != null) {
+            finding = finding.withDetail(reclosing);
         } else if (cause != null) {
             ReasonClause condition = texts.describeCondition(cause);
             finding = finding.withDetail(condition.withClause("That is possible because " + condition.clause()));
@@ -118,6 +113,8 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
             }
             finding = finding.withCondition(texts.describeCondition(cause), cause.getConjunction());
             remedy = cause.getRemedy(remedy);
+            ReasonClause reclosing = UncertainCause.isTripped(state, cause.point()) ? null : describeReclosing(points);
+            finding = reclosing == null ? finding : finding.withDetail(reclosing);
         }
         if (mode == RuleMode.OVERRIDABLE && !dependency.dependsOnUnknown() && !dependency.isUndecided()) {
             remedy +=
@@ -161,9 +158,16 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
         return RefusalText.of(state.getModel(), movement, code, finding, remedy);
     }
 
-    private boolean isUncertainOnlyByTrip(int uncertainPoint) {
-        return !UncertainCause.isUnknown(state, uncertainPoint)
-                && state.getOutstanding(uncertainPoint).isEmpty();
+    /** Returns a sentence on the first of {@code uncertainPoints} that may reclose, or null. */
+    private @Nullable ReasonClause describeReclosing(int[] uncertainPoints) {
+        for (int point : uncertainPoints) {
+            if (UncertainCause.isTripped(state, point)) {
+                Reference breaker = Reference.ofPoint(state.getModel(), point);
+                return ReasonClause.of(
+                        MessageTemplate.MAY_RECLOSE.formatText(Map.of("device", breaker.text())), breaker);
+            }
+        }
+        return null;
     }
 
     private int[] listUncertainPoints(Dependency dependency) {
@@ -181,7 +185,7 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
             return List.of();
         }
         List<UnknownDevice> devices = new ArrayList<>();
-        if (cause.permit() == null) {
+        if (UncertainCause.isUnknown(state, cause.point())) {
             devices.add(texts.createUnknownDevice(cause.point()));
         }
         for (int index = 0; index < points.length && devices.size() < MAX_UNKNOWN_DEVICES; index++) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The one uncertain point that a message names.
  *
  * @param isActive whether the violation needs the point closed or live
- * @param permit null if the reading is unknown
+ * @param permit null if the reading is unknown, or if the point may reclose
  */
 record UncertainCause(
         int point,
@@ -40,12 +40,18 @@ record UncertainCause(
                         selected,
                         highest,
                         activePoints.contains(selected),
-                        isUnknown(state, selected)
+                        isUnknown(state, selected) || isTripped(state, selected)
                                 ? null
                                 : state.getOutstanding(selected).getFirst());
     }
 
-    /** A live sensor is uncertain only for a synchronizing close. */
+    /** Returns whether {@code uncertainPoint} is a breaker that is uncertain only because it may reclose after a trip. */
+    static boolean isTripped(TopologyState state, int uncertainPoint) {
+        return !isUnknown(state, uncertainPoint)
+                && state.getOutstanding(uncertainPoint).isEmpty();
+    }
+
+    /** A live sensor is uncertain only for a synchronizing close, or after a trip. */
     static boolean isUnknown(TopologyState state, int uncertainPoint) {
         return state.getReading(uncertainPoint).isUnknown() || !state.getModel().isSwitch(uncertainPoint);
     }
@@ -68,8 +74,7 @@ record UncertainCause(
         if (needsMovement() && uncertainty == Uncertainty.ISSUED) {
             return "coordinate with the permit's holder";
         }
-        return uncertainty == Uncertainty.UNRELIABLE_SENSOR
-                        || (needsMovement() && uncertainty == Uncertainty.DISPATCHED)
+        return uncertainty == Uncertainty.DISTRUSTED || (needsMovement() && uncertainty == Uncertainty.DISPATCHED)
                 ? certainRemedy
                 : uncertainty.getRemedy();
     }

@@ -2,14 +2,17 @@ package io.interlock.core.explain;
 
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.prover.topology.TopologyState;
 
 /** Why a point is uncertain, from the least to the most persistent cause. Only a cause that ends by itself advises waiting. */
 enum Uncertainty {
-    /** A live sensor, for a synchronizing close. */
-    UNRELIABLE_SENSOR("have the readings checked on site"),
+    /** A known reading that the check does not trust: a live sensor, or a breaker that has tripped since a dispatch. */
+    DISTRUSTED("have the readings checked on site"),
     UNCONFIRMED("retry in a few seconds"),
     DISPATCHED("retry when that command has completed"),
+    /** A breaker whose auto-reclose can still follow its trip. */
+    RECLOSING("retry when its auto-reclose time has passed"),
     ISSUED(Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT)),
     /** No permit accounts for the movement, so the contact may be stuck. */
     IN_TRAVEL("have it checked on site if that lasts"),
@@ -24,7 +27,7 @@ enum Uncertainty {
     }
 
     static Uncertainty ofPoint(TopologyState state, int point) {
-        Uncertainty ofPermits = UNRELIABLE_SENSOR;
+        Uncertainty ofPermits = state.getStatus(point) == Status.RECLOSING ? RECLOSING : DISTRUSTED;
         for (OutstandingCommand permit : state.getOutstanding(point)) {
             ofPermits = ofPermits.selectMorePersistent(
                     switch (permit.phase()) {

@@ -32,6 +32,8 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.oracle.TestCommand;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The rule examples that both the oracle and the evaluator must pass. In diagrams, [B] is a breaker, /Q/ a disconnector,
@@ -405,6 +407,77 @@ abstract class AbstractRuleTest {
         scenario.setReading("U", Reading.INTERMEDIATE).setReading("V", Reading.LIVE);
 
         assertConflictOnlyOnceDispatched(new TestCommand("P", true, true), openDevice("X"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISPATCHED", "OVERDUE"})
+    void refusesACloseBehindADispatchedDisconnectorWhoseInfeedHasTripped(Phase phase) {
+        buildFeederBehindDisconnector();
+        scenario.addPermit(closeDevice("Q9"), phase)
+                .setReading("A", Reading.OPEN)
+                .recordTrip("A");
+        assertCodes(closeDevice("B"), PERMIT_CONFLICT);
+
+        scenario.setReading("Q9", Reading.INTERMEDIATE);
+        assertCodes(closeDevice("B"), listCodesWithConflict(DISCONNECTOR_IN_TRAVEL));
+    }
+
+    @Test
+    void ignoresATripBeforeTheDispatchUnlessTheBreakerMayReclose() {
+        buildFeederBehindDisconnector();
+        scenario.setReading("A", Reading.OPEN).recordTrip("A").addPermit(closeDevice("Q9"), Phase.DISPATCHED);
+        assertCodes(closeDevice("B"));
+
+        scenario.setReclosing("A", true);
+        assertCodes(closeDevice("B"), PERMIT_CONFLICT);
+    }
+
+    @Test
+    void takesABreakerThatMayRecloseAsUncertainExceptForItsOwnCommands() {
+        buildFeederBehindDisconnector();
+        scenario.setReading("B", Reading.CLOSED).setReading("A", Reading.OPEN).setReclosing("A", true);
+        assertCodes(closeDevice("Q9"), DISCONNECTOR_UNDER_LOAD);
+        assertCodes(closeDevice("A"));
+        assertCodes(openDevice("A"), ALREADY_IN_POSITION);
+
+        scenario.setReclosing("A", false);
+        assertCodes(closeDevice("Q9"));
+    }
+
+    @Test
+    void takesABreakerThatMayRecloseAsItReadsForAnOpening() {
+        buildFeederBehindDisconnector();
+        scenario.setReading("Q9", Reading.CLOSED).setReading("B", Reading.CLOSED);
+        assertCodes(openDevice("B"), LOAD_INTERRUPTION);
+
+        scenario.setReading("A", Reading.OPEN).setReclosing("A", true);
+        assertCodes(openDevice("B"));
+    }
+
+    // G -- a --/Q1/-- b -- D, with [X] and /Q2/ in series as the bypass of Q1
+    @Test
+    void keepsADisconnectorInTheBypassThatATrippedBreakerMayRestore() {
+        buildScenario(builder.addSource("G", "a")
+                .addDisconnector("Q1", "a", "b", OPEN)
+                .addBreaker("X", "a", "m", CLOSED)
+                .addDisconnector("Q2", "m", "b", CLOSED)
+                .addLoad("D", "b"));
+        scenario.setMode(DISCONNECTOR_IN_TRAVEL, RuleMode.DO_NOT_CHECK);
+        scenario.addPermit(closeDevice("Q1"), Phase.DISPATCHED)
+                .setReading("X", Reading.OPEN)
+                .recordTrip("X");
+
+        assertCodes(openDevice("Q2"), PERMIT_CONFLICT);
+    }
+
+    // G -- g --[A]-- === --/Q9/-- bay --[B]-- D
+    private void buildFeederBehindDisconnector() {
+        buildScenario(builder.addSource("G", "g")
+                .addBreaker("A", "g", "near", CLOSED)
+                .addLine("L", "near", "far")
+                .addDisconnector("Q9", "far", "bay", OPEN)
+                .addBreaker("B", "bay", "bus", OPEN)
+                .addLoad("D", "bus"));
     }
 
     private TestNetworkBuilder addParallelBreakers() {

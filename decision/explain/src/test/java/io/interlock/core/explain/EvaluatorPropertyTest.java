@@ -83,7 +83,7 @@ class EvaluatorPropertyTest {
             assertCodesOfOracle(testCase).forEach(latitude -> latitudeCounts.merge(latitude, 1, Integer::sum));
             getCodes(testCase.verdict()).forEach(code -> codeCounts.merge(code, 1, Integer::sum));
         });
-        long caseCount = SEED_COUNT * COMMANDS_PER_SEED;
+        long caseCount = RandomScenario.streamSeeds(SEED_COUNT).count() * COMMANDS_PER_SEED;
         System.out.println(caseCount + " cases: " + codeCounts + ", latitude used: " + latitudeCounts);
         assertThat(List.of(Latitude.NEEDLESS_REFUSAL, Latitude.EXTRA_PREEMPTION))
                 .allSatisfy(latitude -> assertThat((long) latitudeCounts.getOrDefault(latitude, 0))
@@ -112,7 +112,7 @@ class EvaluatorPropertyTest {
     /** Cached proofs and step limits rarely matter in networks of a few nodes. */
     @Test
     void refusesWithTheCodesOfTheOracleInLargerNetworks() {
-        forEachCase(LongStream.range(0, SEED_COUNT / 10), 4, EvaluatorPropertyTest::assertCodesOfOracle);
+        forEachCase(RandomScenario.streamSeeds(SEED_COUNT / 10), 4, EvaluatorPropertyTest::assertCodesOfOracle);
     }
 
     /** Each of these events changes or bypasses a cache of the kernel. */
@@ -361,7 +361,7 @@ class EvaluatorPropertyTest {
                 71_035_497,
                 71_039_286,
                 73_029_819);
-        forEachCase(LongStream.concat(LongStream.range(0, SEED_COUNT / 5), rareSeeds), 1, testCase -> {
+        forEachCase(LongStream.concat(RandomScenario.streamSeeds(SEED_COUNT / 5), rareSeeds), 1, testCase -> {
             for (Verdict verdict : checkWithoutHistory(testCase)) {
                 assertThat(verdict)
                         .extracting(Verdict::reasons, Verdict::preemptions, Verdict::notes)
@@ -410,6 +410,7 @@ class EvaluatorPropertyTest {
         for (int point = testCase.getModel().getPoints().size() - 1; point >= 0; point--) {
             original.getOutstanding(point).forEach(rebuilt::putOutstanding);
             rebuilt.setReading(point, original.getReading(point));
+            rebuilt.setReclosing(point, original.isReclosing(point));
         }
         original.getRetainedReadings().listEntries(0).forEach(rebuilt.getRetainedReadings()::addEntry);
         original.getRecentTrips().listTrips().forEach(rebuilt.getRecentTrips()::addTrip);
@@ -549,7 +550,7 @@ class EvaluatorPropertyTest {
     }
 
     private static void forEachCase(long seedCount, Consumer<Case> check) {
-        forEachCase(LongStream.range(0, seedCount), 1, check);
+        forEachCase(RandomScenario.streamSeeds(seedCount), 1, check);
     }
 
     /** Runs all seeds, so that a rare difference does not hide another, and reports the failures of the lowest ones. */

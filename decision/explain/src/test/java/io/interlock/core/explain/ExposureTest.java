@@ -22,7 +22,6 @@ import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +44,7 @@ class ExposureTest {
 
     @Test
     void findsEveryEndangeredPermitOfTheOracle() {
-        assertThat(LongStream.range(0, SEED_COUNT)
+        assertThat(RandomScenario.streamSeeds(SEED_COUNT)
                         .parallel()
                         .map(ExposureTest::checkSeed)
                         .sum())

@@ -49,12 +49,13 @@ class KernelTest {
     private static final int COMMANDS_PER_SEED = 24;
     private static final long STEP_LIMIT = 1_000_000;
 
-    /** In the last two groups, tags change, and aborted checks and diverged copies write to the caches. */
+    /** From group 4 on, tags change, and aborted checks and diverged copies write to the caches. The last has trips and recloses. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
     void acceptsNoForgedProofAndEveryHonestOne(int group) {
         int forgeryCount = 0;
-        for (int seed = group * SEEDS_PER_GROUP; seed < (group + 1) * SEEDS_PER_GROUP; seed++) {
+        long firstSeed = group == 6 ? RandomScenario.FIRST_STORM_SEED : (long) group * SEEDS_PER_GROUP;
+        for (long seed = firstSeed; seed < firstSeed + SEEDS_PER_GROUP; seed++) {
             RandomScenario generator = new RandomScenario(seed, seed % 10 == 9 ? 4 : 1);
             SplittableRandom random = new SplittableRandom(seed);
             for (int step = 0; step < COMMANDS_PER_SEED; step++) {

@@ -128,7 +128,7 @@ class NetworkStateTest {
                 plain.stations(),
                 plain.nodes(),
                 List.of(new ModelDefinition.Switch(
-                        "Q", null, device.station(), device.kind(), "a", "b", Position.OPEN, false, true)),
+                        "Q", null, device.station(), device.kind(), "a", "b", Position.OPEN, false, true, null)),
                 plain.lines(),
                 plain.transformers(),
                 plain.sources(),

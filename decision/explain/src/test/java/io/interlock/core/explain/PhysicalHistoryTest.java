@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.explain.oracle.PhysicalHistory;
 import io.interlock.core.explain.oracle.PhysicalHistory.Decider;
+import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.oracle.OraclePhysics.Accident;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -26,7 +27,7 @@ class PhysicalHistoryTest {
     @ParameterizedTest
     @EnumSource(names = {"EVALUATOR", "ORACLE"})
     void causesNoAccidentInAnyOrderOfMovements(Decider decider) {
-        long concurrentDispatchCount = LongStream.range(0, SEED_COUNT)
+        long concurrentDispatchCount = RandomScenario.streamSeeds(SEED_COUNT)
                 .parallel()
                 .map(seed -> {
                     PhysicalHistory history = new PhysicalHistory(seed, decider).runEvents();
@@ -37,7 +38,8 @@ class PhysicalHistoryTest {
                 })
                 .sum();
 
-        System.out.println(SEED_COUNT + " histories, " + concurrentDispatchCount + " concurrent dispatches");
+        System.out.println(RandomScenario.streamSeeds(SEED_COUNT).count() + " histories, " + concurrentDispatchCount
+                + " concurrent dispatches");
         assertThat(concurrentDispatchCount).isGreaterThan(3 * SEED_COUNT);
     }
 
@@ -54,7 +56,10 @@ class PhysicalHistoryTest {
     }
 
     private static Map<Accident, Long> countAccidents(Decider decider) {
-        return LongStream.range(0, CONTROL_SEED_COUNT)
+        boolean needsTrips =
+                decider == Decider.IGNORES_TRIPS_AFTER_A_DISPATCH || decider == Decider.IGNORES_AUTO_RECLOSE;
+        long firstSeed = needsTrips ? RandomScenario.FIRST_STORM_SEED : 0;
+        return LongStream.range(firstSeed, firstSeed + CONTROL_SEED_COUNT)
                 .parallel()
                 .boxed()
                 .flatMap(seed -> new PhysicalHistory(seed, decider).runEvents().getAccidents().stream())

@@ -268,8 +268,8 @@ class ConflictCheckTest {
         SwitchMovement movement = SwitchMovement.of(state.getModel(), command);
         Prover prover = new ExhaustiveProver(new ProofSearch(state.getWorkspace(), STEP_LIMIT));
         ClaimChecker checker = new ClaimChecker(prover, new Traversal(state.getModel(), new WorkMeter()));
-        List<Claim> conflicts =
-                new ConflictCheck(new RuleCheck(movement, new Facts(state), checker), index).findConflicts();
+        RuleCheck rules = new RuleCheck(movement, new Facts(state), checker);
+        List<Claim> conflicts = new ConflictCheck(rules, new RecloseCheck(rules), index).findConflicts();
         for (int device : state.listOutstandingDevices()) {
             for (Obligation obligation : index.listObligations(device, ExposureTable.getGroups(movement))) {
                 Claim unmoved =

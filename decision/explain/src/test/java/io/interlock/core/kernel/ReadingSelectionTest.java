@@ -43,7 +43,8 @@ class ReadingSelectionTest {
     @CsvSource({
         "DISCONNECTOR_UNDER_LOAD, true, DISPATCHED, true",
         "DISCONNECTOR_CHARGING, true, DISPATCHED, true",
-        "DISCONNECTOR_UNDER_LOAD, false, DISPATCHED, false",
+        "DISCONNECTOR_UNDER_LOAD, false, DISPATCHED, true",
+        "DISCONNECTOR_UNDER_LOAD, false, OVERDUE, true",
         "DISCONNECTOR_UNDER_LOAD, true, ISSUED, false",
         "ENERGIZE_EARTHED, true, DISPATCHED, false"
     })

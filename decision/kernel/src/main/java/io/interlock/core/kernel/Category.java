@@ -57,6 +57,12 @@ record Category(
         return 4 * rule.ordinal() + (isAdjacent ? 0 : 2) + (isRetained ? 1 : 0);
     }
 
+    /** Returns whether the breakers that have tripped since the dispatch of the permit are taken as unknown. */
+    boolean countsTrips() {
+        return phase != Phase.ISSUED
+                && (rule == ReasonCode.DISCONNECTOR_UNDER_LOAD || rule == ReasonCode.DISCONNECTOR_CHARGING);
+    }
+
     /** The two tables of conflicts in docs/permits.md. {@code isOpening} means that the command opens a load-breaking device. */
     Condition getCondition(boolean commandCloses, boolean isOpening) {
         if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && commandCloses && phase == Phase.ISSUED) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement that the kernel needs a proof of: no world of {@code facts} satisfies {@code formula}.
  *
- * @param permit the outstanding permit whose {@code rule} is meant, or null for a rule of the new command
+ * @param permit the outstanding permit that the claim is about, or null if it concerns only the new command
  */
 public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand permit, Facts facts, Formula formula) {
     /** What a proof shows. */
@@ -32,6 +32,8 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
         PASSES_AFTER_OPENING,
         /** The command does not violate the state rule with live sensors taken as unknown. */
         PASSES_WITHOUT_SENSORS,
+        /** The close does not newly load the permit's disconnector, even after a reclose of a later trip. */
+        PASSES_AFTER_RECLOSE,
         /** A fact about the surroundings of the command, which spares the proofs for many permits. */
         LEMMA,
         /** The command does not endanger the permit. */

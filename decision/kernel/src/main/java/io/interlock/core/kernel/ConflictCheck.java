@@ -51,9 +51,7 @@ final class ConflictCheck {
     private final ClaimChecker checker;
     private final PermitIndex index;
 
-    /** The current facts, widened for an opening by the tripped breakers that an obligation may take as unknown. */
-    private final Facts regionFacts;
-
+    private final RecloseCheck reclose;
     private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
     private int deferralCount;
@@ -61,13 +59,13 @@ final class ConflictCheck {
     /** The groups whose regions a longer search cannot reduce. */
     private long boundedGroups;
 
-    ConflictCheck(RuleCheck rules, PermitIndex index) {
+    ConflictCheck(RuleCheck rules, RecloseCheck reclose, PermitIndex index) {
+        this.reclose = reclose;
         this.rules = rules;
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
-        regionFacts = movement.isOpening() ? rules.facts().withTripsAfter(Long.MIN_VALUE) : rules.facts();
-        regions = new ExposedRegions(movement, regionFacts, checker);
+        regions = new ExposedRegions(movement, rules.facts(), checker);
     }
 
     /** Returns the claims without a proof. It omits some only after one that refuses the movement. */
@@ -115,6 +113,9 @@ final class ConflictCheck {
             IntList devices = new IntArrayList();
             if (exposure != null && regions.addDevices(exposure, devices)) {
                 boundedGroups |= group;
+                if ((group & ExposureTable.TRIP_GROUPS) != 0) {
+                    devices.addAll(reclose.listDevices(exposure));
+                }
             } else if (mayCount(group)) {
                 devices = (group & indexedGroups) == 0
                         ? IntList.of(rules.facts().state().listOutstandingDevices())
@@ -189,7 +190,7 @@ final class ConflictCheck {
                 not(switchyard.withMode(Mode.CERTAIN).connects(movement.node1(), movement.node2())));
         Formula leavesSensor = movement.matchEitherSide((near, far) ->
                 allOf(not(after.reaches(near, SOURCE)), after.reaches(near, LIVE_SENSOR), after.reaches(far, SOURCE)));
-        return checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), regionFacts);
+        return checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), reclose.getWidestFacts());
     }
 
     /** Returns the claim that the movement does not endanger {@code obligation}, or null if that is proven. */
@@ -220,6 +221,7 @@ final class ConflictCheck {
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || ((groups & boundedGroups) == 0
+                        && view.tripVersion() == Facts.NO_TRIPS
                         && checker.prover().requestsWideRegions(claim)
                         && regions.excludesDevice(obligation.movement().device(), groups))
                 || checker.isProven(claim)

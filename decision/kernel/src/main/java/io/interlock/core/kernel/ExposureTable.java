@@ -45,6 +45,12 @@ final class ExposureTable {
             .mapToLong(group -> 1L << GROUPS.indexOf(group))
             .sum();
 
+    /** The groups with a category that {@link Category#countsTrips}. */
+    static final long TRIP_GROUPS = ROWS.stream()
+            .filter(row -> row.category.countsTrips())
+            .mapToLong(Row::groupMask)
+            .reduce(0, (one, other) -> one | other);
+
     private ExposureTable() {}
 
     static long getGroups(SwitchMovement command) {

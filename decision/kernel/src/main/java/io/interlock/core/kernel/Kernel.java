@@ -70,12 +70,14 @@ public final class Kernel {
                 request.modes(),
                 command.synchronize(),
                 earlier != null && earlier.isFor(model, command) ? earlier : null);
+        RecloseCheck reclose = new RecloseCheck(check);
+        violations.addAll(reclose.findViolations(request, violations));
         if (state.isTagged(command.device()) || check.violatesLockedRule(violations, request.modes())) {
             return new Judgment(null, violations, Map.of(), List.of(), null);
         }
         Map<ReasonCode, Truth> unprovenRules = check.removeUndecidedOpeningRules(violations);
         boolean passesRules = violations.stream().allMatch(claim -> check.isWaived(claim, request.waivers()));
-        List<Claim> conflicts = new ConflictCheck(check, getIndex(request.modes())).findConflicts();
+        List<Claim> conflicts = new ConflictCheck(check, reclose, getIndex(request.modes())).findConflicts();
         if (!passesRules || !conflicts.stream().allMatch(conflict -> conflict.isPreemptedBy(movement))) {
             return new Judgment(null, violations, unprovenRules, conflicts, null);
         }
@@ -99,7 +101,9 @@ public final class Kernel {
         RuleCheck check = new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover));
         List<Claim> violations = check.findViolations(modes, false, null);
         boolean isRefused = check.violatesLockedRule(violations, modes);
-        List<Claim> conflicts = isRefused ? List.of() : new ConflictCheck(check, getIndex(modes)).findConflicts();
+        List<Claim> conflicts = isRefused
+                ? List.of()
+                : new ConflictCheck(check, new RecloseCheck(check), getIndex(modes)).findConflicts();
         return new Judgment(null, violations, Map.of(), conflicts, null);
     }
 

@@ -37,15 +37,11 @@ record Obligation(OutstandingCommand permit, SwitchMovement movement, Category c
 
     /**
      * The dispatch of an ISSUED permit checks a hold in the worlds in which an unknown point is open or dead. A breaker that
-     * has tripped since the dispatch of a disconnector may reclose, and restore a bypass that an opening must then keep.
+     * has tripped since the dispatch of a disconnector may reclose, and restore its supply or its bypass.
      */
     Facts selectReadings(Facts current) {
-        boolean countsTrips = category.isRetained()
-                && permit.isDispatched()
-                && (category.rule() == ReasonCode.DISCONNECTOR_UNDER_LOAD
-                        || category.rule() == ReasonCode.DISCONNECTOR_CHARGING);
         Facts facts = (category.isRetained() ? current.withRetainedReadings(permit) : current)
-                .withTripsAfter(countsTrips ? permit.checkVersion() : Facts.NO_TRIPS);
+                .withTripsAfter(category.countsTrips() ? permit.checkVersion() : Facts.NO_TRIPS);
         if (category.ignoresSensors()) {
             return facts.withSubstitution(Substitution.LIVE_SENSORS_UNKNOWN);
         }

@@ -48,7 +48,11 @@ final class PermitIndex {
     /** The devices with an obligation that has no support, and for which none has been searched yet. */
     private final IntLinkedOpenHashSet renewalQueue = new IntLinkedOpenHashSet();
 
+    /** The first trip since their dispatch makes all live sensors unknown for these disconnectors, and no key reports that. */
+    private final IntSet devicesBeforeFirstTrip = new IntLinkedOpenHashSet();
+
     private long changeCount = Integer.MIN_VALUE;
+    private long latestTripVersion = Long.MIN_VALUE;
 
     PermitIndex(NetworkState state, RuleModes modes, SupportCache cache) {
         this.state = state;
@@ -70,6 +74,10 @@ final class PermitIndex {
             devices.addAll(IntList.of(state.listOutstandingDevices()));
         }
         changeCount = state.getChangeCount();
+        if (latestTripVersion != state.getRecentTrips().getLatestTripVersion()) {
+            latestTripVersion = state.getRecentTrips().getLatestTripVersion();
+            devices.addAll(devicesBeforeFirstTrip);
+        }
         devices.forEach(this::updateDevice);
         checker.traversal().getMeter().addSteps((long) STEPS_PER_DEVICE * devices.size());
         for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
@@ -144,8 +152,13 @@ final class PermitIndex {
     void updateDevice(int device) {
         IntList blocks = new IntArrayList();
         long unprovenGroups = 0;
+        devicesBeforeFirstTrip.remove(device);
         for (Obligation obligation : listObligations(device, ExposureTable.INDEXED_GROUPS)) {
-            Support support = findSupport(obligation, obligation.selectReadings(current));
+            Facts facts = obligation.selectReadings(current);
+            if (obligation.category().countsTrips() && facts.tripVersion() == Facts.NO_TRIPS) {
+                devicesBeforeFirstTrip.add(device);
+            }
+            Support support = findSupport(obligation, facts);
             if (support == null) {
                 unprovenGroups |= obligation.groupMask() & ExposureTable.INDEXED_GROUPS;
             } else {

@@ -122,7 +122,7 @@ record RuleCheck(
     boolean isWaived(Claim violation, Map<ReasonCode, IntSet> waivers) {
         Rule rule = Rules.getRule(violation.rule());
         IntSet elements = waivers.get(violation.rule());
-        if (elements == null) {
+        if (elements == null || violation.kind() == Kind.PASSES_AFTER_RECLOSE) {
             return false;
         }
         Formula furtherElement = rule.namesLoads() || rule.namesDisconnectors()

@@ -43,6 +43,7 @@ public record ModelDefinition(
      * A switching device. An earthing switch has no {@code node2}. No verdict depends on {@code normalPosition}.
      *
      * @param kindUnconfirmed whether the export left open if this is an earthing switch, which forbids closing it
+     * @param autoRecloseMs the longest time from a trip of this breaker to its automatic reclose, or null if it has none
      */
     public record Switch(
             String id,
@@ -55,7 +56,14 @@ public record ModelDefinition(
             boolean synchroCheck,
 
             @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            boolean kindUnconfirmed) {
+            boolean kindUnconfirmed,
+
+            @SinceLevel(5) @Nullable Integer autoRecloseMs) {
+        public static final int MAX_AUTO_RECLOSE_MS = 600_000;
+
+        /** The {@code autoRecloseMs} of a breaker at a line end whose setting is not known. It covers a delayed reclose. */
+        public static final int DEFAULT_AUTO_RECLOSE_MS = 30_000;
+
         public Switch(
                 String id,
                 @Nullable String name,
@@ -65,7 +73,12 @@ public record ModelDefinition(
                 @Nullable String node2,
                 Position normalPosition,
                 boolean synchroCheck) {
-            this(id, name, station, kind, node1, node2, normalPosition, synchroCheck, false);
+            this(id, name, station, kind, node1, node2, normalPosition, synchroCheck, false, null);
+        }
+
+        public Switch withAutoReclose(@Nullable Integer delayMs) {
+            return new Switch(
+                    id, name, station, kind, node1, node2, normalPosition, synchroCheck, kindUnconfirmed, delayMs);
         }
     }
 

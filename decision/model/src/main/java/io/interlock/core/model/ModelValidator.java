@@ -62,6 +62,14 @@ final class ModelValidator {
         Element element = checkIdentity("switch", device.id(), device.name(), pointIds);
         checkReference(element, "station", device.station(), stationIds);
         checkReference(element, "node1", device.node1(), nodeIds);
+        Integer autoRecloseMs = device.autoRecloseMs();
+        if (autoRecloseMs != null && device.kind() != SwitchKind.BREAKER) {
+            addError(element, "only a BREAKER may have autoRecloseMs, but its kind is " + device.kind());
+        } else if (autoRecloseMs != null && (autoRecloseMs < 0 || autoRecloseMs > Switch.MAX_AUTO_RECLOSE_MS)) {
+            addError(
+                    element,
+                    "autoRecloseMs must be from 0 to " + Switch.MAX_AUTO_RECLOSE_MS + ", but is " + autoRecloseMs);
+        }
         String node2 = device.node2();
         if (device.kind() == SwitchKind.EARTHING_SWITCH) {
             if (node2 != null) {

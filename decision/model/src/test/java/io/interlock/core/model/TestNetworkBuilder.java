@@ -50,6 +50,14 @@ public final class TestNetworkBuilder {
         return addSwitch(id, SwitchKind.BREAKER, node1, node2, position, true);
     }
 
+    public TestNetworkBuilder addAutoReclosingBreaker(
+            String id, String node1, String node2, Position position, Integer autoRecloseMs) {
+        addNodes(node1, node2);
+        builder.addSwitch(new Switch(
+                id, null, currentStation, SwitchKind.BREAKER, node1, node2, position, false, false, autoRecloseMs));
+        return this;
+    }
+
     public TestNetworkBuilder addLoadBreakSwitch(String id, String node1, String node2, Position position) {
         return addSwitch(id, SwitchKind.LOAD_BREAK_SWITCH, node1, node2, position, false);
     }

@@ -150,7 +150,8 @@ public final class ModelAssembler {
                 node2,
                 position,
                 kind == SwitchKind.BREAKER && network.isEnabled(Setting.SYNCHRO_CHECK, item, false),
-                network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item)));
+                network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item),
+                null));
     }
 
     /** The model requires distinct ends, and a station still reports a switch that is permanently bridged. */

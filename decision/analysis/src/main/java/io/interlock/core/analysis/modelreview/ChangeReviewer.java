@@ -149,6 +149,11 @@ final class ChangeReviewer {
         if (after.getSwitch(point).synchroCheck() && !before.getSwitch(oldPoint).synchroCheck()) {
             addPointFinding(FindingType.SYNCHRONISM_ASSUMED, after, point, "now has synchroCheck");
         }
+        Integer oldRecloseMs = before.getSwitch(oldPoint).autoRecloseMs();
+        Integer recloseMs = after.getSwitch(point).autoRecloseMs();
+        if (oldRecloseMs != null && (recloseMs == null || recloseMs < oldRecloseMs)) {
+            addPointFinding(FindingType.AUTO_RECLOSE_SHORTENED, after, point, "had autoRecloseMs " + oldRecloseMs);
+        }
     }
 
     private void addPointFinding(FindingType type, GridModel model, int point, String predicate) {

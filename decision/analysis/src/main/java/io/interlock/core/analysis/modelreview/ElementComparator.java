@@ -55,7 +55,8 @@ final class ElementComparator<T> {
                         .addField("node2", Switch::node2)
                         .addField("normalPosition", Switch::normalPosition)
                         .addField("synchroCheck", Switch::synchroCheck)
-                        .addField("kindUnconfirmed", Switch::kindUnconfirmed),
+                        .addField("kindUnconfirmed", Switch::kindUnconfirmed)
+                        .addField("autoRecloseMs", Switch::autoRecloseMs),
                 createBranchComparator("line", ModelDefinition::lines),
                 createBranchComparator("transformer", ModelDefinition::transformers),
                 new ElementComparator<>("source", ModelDefinition::sources, Source::id)

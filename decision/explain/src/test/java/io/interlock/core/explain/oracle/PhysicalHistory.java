@@ -4,8 +4,10 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.explain.Verdict;
+import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
@@ -13,19 +15,27 @@ import io.interlock.oracle.Oracle;
 import io.interlock.oracle.OraclePhysics;
 import io.interlock.oracle.OraclePhysics.Accident;
 import io.interlock.oracle.TestCommand;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A seeded sequence of requests, dispatches, movements, late reports, local operations, holds, silence and return on a
  * random network. The evaluator decides from the readings, and {@link OraclePhysics} judges from the true positions.
  * The sequence follows one order of movements, but after each dispatch every order is judged.
+ *
+ * <p>A seed from {@link RandomScenario#FIRST_STORM_SEED} on adds trips, recloses, overdue commands, overrides and a sensor
+ * that always reads dead.
  */
 public final class PhysicalHistory {
     /** Who accepts commands. Except for the first two, it is the evaluator with a planted defect. */
@@ -36,12 +46,15 @@ public final class PhysicalHistory {
         IGNORES_CONFLICTS_OF_CLOSES,
         IGNORES_CONFLICTS_OF_OPENS,
         SKIPS_DISPATCH_CHECK,
-        IGNORES_DISPATCHED_COMMANDS
+        IGNORES_DISPATCHED_COMMANDS,
+        IGNORES_TRIPS_AFTER_A_DISPATCH,
+        IGNORES_AUTO_RECLOSE
     }
 
     private static final int EVENT_COUNT = 150;
     private static final int MAX_PERMIT_COUNT = 5;
     private static final int MAX_HOLD_COUNT = 2;
+    private static final int MAX_RECLOSE_COUNT = 2;
 
     /** The rules that protect supply or that an operator may override, without harm to a crew or a switch. */
     private static final List<ReasonCode> OPTIONAL_RULES = List.of(
@@ -68,6 +81,16 @@ public final class PhysicalHistory {
     private final List<String> heldNodes = new ArrayList<>();
     private final Set<Accident> accidents = EnumSet.noneOf(Accident.class);
     private final List<String> events = new ArrayList<>();
+
+    /** The recloses that can still follow a trip of a breaker with {@code autoRecloseMs}. */
+    private final List<TestCommand> recloses = new ArrayList<>();
+
+    /** For each dispatched disconnector, the recloses of the other breakers that have tripped since its dispatch. */
+    private final Map<TestCommand, List<TestCommand>> unmodeledRecloses = new HashMap<>();
+
+    private final Set<TestCommand> overdue = new HashSet<>();
+    private final boolean isStorm;
+    private final int failedSensor;
     private OraclePhysics grid;
     private boolean isEnded;
     private int concurrentDispatchCount;
@@ -89,6 +112,8 @@ public final class PhysicalHistory {
                 .toList();
         hasSilence = random.nextBoolean();
         grid = new OraclePhysics(definition, stuckDisconnector);
+        isStorm = seed >= RandomScenario.FIRST_STORM_SEED;
+        failedSensor = isStorm ? model.getSwitchCount() + random.nextInt(6) : IdIndex.ABSENT;
         OPTIONAL_RULES.stream()
                 .filter(rule -> random.nextInt(4) > 0)
                 .forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
@@ -103,7 +128,7 @@ public final class PhysicalHistory {
         IntStream.range(0, 2 * operableSwitches.size()).forEach(count -> operateLocally());
         reportAllPoints();
         for (int count = 0; count < EVENT_COUNT && !isEnded; count++) {
-            switch (random.nextInt(24)) {
+            switch (random.nextInt(isStorm ? 30 : 24)) {
                 case 0, 1, 2, 3, 4, 5, 6, 7, 8 -> requestPermit();
                 case 9, 10, 11, 12, 13 -> applyToAny(issued, this::dispatchPermit);
                 case 14, 15, 16 -> applyToAny(dispatched, this::moveDevice);
@@ -111,6 +136,9 @@ public final class PhysicalHistory {
                 case 19 -> reportPoint(random.nextInt(model.getPoints().size()));
                 case 20, 21 -> toggleSilence();
                 case 22 -> addHold();
+                case 24, 25, 26 -> tripBreaker();
+                case 27, 28 -> applyToAny(recloses, this::endRecloseWindow);
+                case 29 -> applyToAny(dispatched, this::markOverdue);
                 default -> operateLocally();
             }
         }
@@ -160,14 +188,81 @@ public final class PhysicalHistory {
         } else {
             scenario.addPermit(command, Phase.DISPATCHED);
         }
-        judgeEveryOrder();
+        // An overdue command never blocks an opening, which may therefore harm it.
+        judgeEveryOrder(!isOpening(command) || overdue.isEmpty());
+    }
+
+    /** Reports only the breaker, so sensors lag. The service cannot protect what was dispatched before from the trip itself. */
+    private void tripBreaker() {
+        Switch device = selectElement(operableSwitches);
+        String id = device.id();
+        if (device.kind() != SwitchKind.BREAKER
+                || !grid.isClosed(id)
+                || scenario.readings.get(id) != Reading.CLOSED
+                || recloses.size() == MAX_RECLOSE_COUNT
+                || Stream.of(dispatched, executed)
+                        .flatMap(List::stream)
+                        .anyMatch(other -> other.device().equals(id))) {
+            return;
+        }
+        boolean hasAutoReclose = random.nextBoolean();
+        events.add("trip " + id + (hasAutoReclose ? " with autoRecloseMs" : ""));
+        grid = grid.applyCommand(TestCommand.openDevice(id));
+        scenario.setReading(id, Reading.OPEN);
+        if (decider != Decider.IGNORES_TRIPS_AFTER_A_DISPATCH) {
+            scenario.recordTrip(id);
+        }
+        if (!hasAutoReclose) {
+            dispatched.stream()
+                    .filter(command -> getKind(command) == SwitchKind.DISCONNECTOR)
+                    .forEach(command -> unmodeledRecloses
+                            .computeIfAbsent(command, unused -> new ArrayList<>())
+                            .add(TestCommand.closeDevice(id)));
+        } else if (!recloses.contains(TestCommand.closeDevice(id))) {
+            recloses.add(TestCommand.closeDevice(id));
+            scenario.setReclosing(id, decider != Decider.IGNORES_AUTO_RECLOSE);
+        }
+        isEnded |= !grid.findHazards().isEmpty();
+        judgeEveryOrder(false);
+    }
+
+    /** The window covers the report of a reclose, so a silent breaker then only turns unknown. */
+    private void endRecloseWindow(TestCommand reclose) {
+        events.add("end the window of " + reclose.device());
+        boolean isCommanded = Stream.of(dispatched, executed)
+                .flatMap(List::stream)
+                .anyMatch(other -> other.device().equals(reclose.device()));
+        if (!isCommanded
+                && !silentPoints.contains(model.getPoints().requireIndex(reclose.device()))
+                && random.nextBoolean()) {
+            events.add("reclose " + reclose.device());
+            grid = grid.applyCommand(reclose);
+            isEnded |= !grid.findHazards().isEmpty();
+        }
+        reportPoint(model.getPoints().requireIndex(reclose.device()));
+        recloses.remove(reclose);
+        scenario.setReclosing(reclose.device(), false);
+    }
+
+    private void markOverdue(TestCommand command) {
+        if (scenario.outstanding.contains(command) && overdue.add(command)) {
+            events.add("overdue " + command);
+            scenario.markOverdue(command);
+        }
     }
 
     private boolean decideCommand(TestCommand command, String permitId) {
         if (decider == Decider.ORACLE) {
             return decideWithOracle(command);
         }
-        Verdict verdict = scenario.createChecker().checkCommand(Scenario.toCommand(command, model), permitId);
+        Map<ReasonCode, IntSet> waivers = new HashMap<>();
+        if (isStorm) {
+            OPTIONAL_RULES.forEach(
+                    rule -> waivers.put(rule, IntSets.fromTo(0, model.getNodes().size())));
+        }
+        Verdict verdict = scenario.createChecker()
+                .checkRequest(
+                        new CommandRequest(Scenario.toCommand(command, model), permitId, waivers, scenario.getModes()));
         if (decider == (command.isClose() ? Decider.IGNORES_CONFLICTS_OF_CLOSES : Decider.IGNORES_CONFLICTS_OF_OPENS)) {
             return verdict.reasons().stream().allMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT);
         }
@@ -201,27 +296,42 @@ public final class PhysicalHistory {
         }
     }
 
-    /** Judges each dispatched command after each subset of the others, which covers every order and overlapping travel. */
-    private void judgeEveryOrder() {
-        for (int subset = 0; subset < 1 << dispatched.size() && !isEnded; subset++) {
+    /**
+     * Judges each dispatched command after each subset of the others and of the recloses, which covers every order and
+     * overlapping travel. Unless {@code isPromised}, an accident only ends the history.
+     */
+    private void judgeEveryOrder(boolean isPromised) {
+        List<TestCommand> movements =
+                Stream.concat(dispatched.stream(), recloses.stream()).toList();
+        for (int subset = 0; subset < 1 << movements.size() && !isEnded; subset++) {
             OraclePhysics before = grid;
             List<TestCommand> remaining = new ArrayList<>();
-            for (int index = 0; index < dispatched.size(); index++) {
+            for (int index = 0; index < movements.size(); index++) {
                 if ((subset & (1 << index)) != 0) {
-                    before = before.applyCommand(dispatched.get(index));
-                } else {
+                    before = before.applyCommand(movements.get(index));
+                } else if (index < dispatched.size()) {
                     remaining.add(dispatched.get(index));
                 }
             }
             for (TestCommand command : remaining) {
-                judgeMovement(before, command, subset);
+                judgeMovement(before, command, subset, isPromised);
             }
         }
     }
 
-    private void judgeMovement(OraclePhysics before, TestCommand command, int movedSubset) {
+    private void judgeMovement(OraclePhysics before, TestCommand command, int movedSubset, boolean isPromised) {
         Set<Accident> found = before.findAccidents(command, heldNodes);
+        OraclePhysics reclosed = before;
+        for (TestCommand reclose : unmodeledRecloses.getOrDefault(command, List.of())) {
+            reclosed = reclosed.applyCommand(reclose);
+            if (reclosed.findAccidents(command, heldNodes).contains(Accident.DISCONNECTOR_MOVED_UNDER_LOAD)) {
+                found.add(Accident.DISCONNECTOR_MOVED_UNDER_LOAD);
+            }
+        }
         isEnded |= !found.isEmpty();
+        if (!isPromised) {
+            return;
+        }
         // The documented price of never refusing an opening for an unknown reading.
         if (uncertainOpenings.contains(command) || (stuckDisconnector != null && isOpening(command))) {
             found.remove(Accident.HELD_SECTION_LOST_EARTH);
@@ -236,9 +346,11 @@ public final class PhysicalHistory {
     }
 
     private void markUncertainOpenings(List<TestCommand> commands) {
-        if (scenario.readings.entrySet().stream()
-                .anyMatch(
-                        entry -> entry.getValue().isUnknown() && !entry.getKey().equals(stuckDisconnector))) {
+        // The rules of an opening also take a tripped breaker as it reads.
+        if (!recloses.isEmpty()
+                || scenario.readings.entrySet().stream()
+                        .anyMatch(entry ->
+                                entry.getValue().isUnknown() && !entry.getKey().equals(stuckDisconnector))) {
             commands.stream().filter(this::isOpening).forEach(uncertainOpenings::add);
         }
     }
@@ -264,6 +376,8 @@ public final class PhysicalHistory {
         travelingDevices.remove(command.device());
         dispatched.remove(command);
         uncertainOpenings.remove(command);
+        unmodeledRecloses.remove(command);
+        overdue.remove(command);
         executed.add(command);
         grid = grid.applyCommand(command);
     }
@@ -271,7 +385,7 @@ public final class PhysicalHistory {
     /** No interlock covers a local operation during a command, so none happens then. */
     private void operateLocally() {
         String device = selectElement(operableSwitches).id();
-        if (dispatched.isEmpty() && executed.isEmpty()) {
+        if (dispatched.isEmpty() && executed.isEmpty() && recloses.isEmpty()) {
             moveIfHazardFree(new TestCommand(device, !grid.isClosed(device), false));
             reportPoint(model.getPoints().requireIndex(device));
         }
@@ -292,7 +406,7 @@ public final class PhysicalHistory {
             events.add("hold " + heldNodes.getLast());
             scenario.addHold(heldNodes.getLast());
             markUncertainOpenings(dispatched);
-            judgeEveryOrder();
+            judgeEveryOrder(true);
         }
     }
 
@@ -345,7 +459,9 @@ public final class PhysicalHistory {
         if (operableSwitches.stream().anyMatch(device -> device.id().equals(id))) {
             return grid.isClosed(id) ? Reading.CLOSED : Reading.OPEN;
         }
-        return grid.isLive(model.getNodes().getId(model.getNode1(point))) ? Reading.LIVE : Reading.DEAD;
+        return point != failedSensor && grid.isLive(model.getNodes().getId(model.getNode1(point)))
+                ? Reading.LIVE
+                : Reading.DEAD;
     }
 
     private void applyToAny(List<TestCommand> commands, Consumer<TestCommand> action) {

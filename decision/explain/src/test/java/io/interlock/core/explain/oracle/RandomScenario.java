@@ -8,15 +8,25 @@ import io.interlock.core.explain.ReadingAges;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /** A seeded random network, with a stream of reading changes and commands. */
 public final class RandomScenario {
+    /** From this seed on, breakers trip often and may reclose, and dispatched disconnectors report their travel. */
+    public static final long FIRST_STORM_SEED = 1L << 40;
+
+    /** The oracle's work doubles with each breaker that may reclose. */
+    private static final int MAX_STORM_BREAKER_COUNT = 2;
+
     private static final List<Reading> UNKNOWN_POSITIONS =
             List.of(Reading.INTERMEDIATE, Reading.INTERMEDIATE, Reading.FAULTY, Reading.BAD_QUALITY, Reading.STALE);
 
@@ -25,6 +35,8 @@ public final class RandomScenario {
     private final int nodeCount;
     private final double unknownProbability;
     private final Scenario scenario;
+    private final boolean isStorm;
+    private final Set<String> stormBreakers = new HashSet<>();
     private String silentPoint;
 
     /** Creates a network of 4 to 14 nodes. */
@@ -35,6 +47,7 @@ public final class RandomScenario {
     /** Creates a network {@code scale} times as large. It has as few unknown readings, so the oracle stays fast. */
     public RandomScenario(long seed, int scale) {
         random = new SplittableRandom(seed);
+        isStorm = seed >= FIRST_STORM_SEED;
         nodeCount = scale * random.nextInt(4, 15);
         unknownProbability = random.nextDouble(0.35) / scale;
         int stationCount = random.nextInt(1, 6);
@@ -72,6 +85,12 @@ public final class RandomScenario {
         }
     }
 
+    /** Returns the seeds below {@code count}, and a quarter as many from {@link #FIRST_STORM_SEED} on. */
+    public static LongStream streamSeeds(long count) {
+        return LongStream.concat(
+                LongStream.range(0, count), LongStream.range(FIRST_STORM_SEED, FIRST_STORM_SEED + count / 4));
+    }
+
     public Scenario getScenario() {
         return scenario;
     }
@@ -92,7 +111,35 @@ public final class RandomScenario {
             scenario.setReading(permit.device(), permit.isClose() ? Reading.CLOSED : Reading.OPEN)
                     .removePermit(permit);
         }
+        if (isStorm) {
+            changeStormState();
+        }
         return selectCommand();
+    }
+
+    private void changeStormState() {
+        Switch device = selectElement(scenario.definition.switches());
+        Reading reading = scenario.readings.get(device.id());
+        if (device.kind() == SwitchKind.BREAKER) {
+            boolean trips = reading == Reading.CLOSED && !hasPermit(device.id());
+            if (stormBreakers.size() == MAX_STORM_BREAKER_COUNT && !stormBreakers.contains(device.id())) {
+                return;
+            }
+            stormBreakers.add(device.id());
+            if (trips) {
+                scenario.setReading(device.id(), Reading.OPEN).recordTrip(device.id());
+            }
+            scenario.setReclosing(device.id(), random.nextInt(trips ? 2 : 3) == 0);
+        } else if (device.kind() == SwitchKind.DISCONNECTOR
+                && !isUncertain(device.id())
+                && scenario.outstanding.size() < 3) {
+            scenario.addPermit(
+                    new TestCommand(device.id(), reading == Reading.OPEN, false),
+                    random.nextInt(4) == 0 ? Phase.OVERDUE : Phase.DISPATCHED);
+            scenario.setReading(
+                    device.id(),
+                    selectElement(List.of(Reading.INTERMEDIATE, Reading.INTERMEDIATE, Reading.STALE, reading)));
+        }
     }
 
     private TestCommand selectCommand() {

@@ -107,9 +107,17 @@ public final class Scenario {
     }
 
     /** Records that {@code breaker} has opened without a command. */
-    void recordTrip(String breaker) {
+    public Scenario recordTrip(String breaker) {
         oracleState.recordTrip(breaker);
         state.getRecentTrips().addTrip(new RecentTrips.Trip(model.getPoints().requireIndex(breaker), version));
+        return this;
+    }
+
+    /** Starts or ends the time in which the tripped {@code breaker} may reclose. */
+    public Scenario setReclosing(String breaker, boolean isReclosing) {
+        oracleState.setReclosing(breaker, isReclosing);
+        state.setReclosing(model.getPoints().requireIndex(breaker), isReclosing);
+        return this;
     }
 
     public Scenario setMode(ReasonCode rule, RuleMode mode) {
@@ -131,6 +139,21 @@ public final class Scenario {
         version++;
         state.putOutstanding(new OutstandingCommand(
                 "P-" + command.device(), "alice", toCommand(command, model), phase, version, version));
+        return this;
+    }
+
+    /** Ends the operating window of the dispatched {@code command}, without a new check. */
+    public Scenario markOverdue(TestCommand command) {
+        oracleState.markOverdue(command);
+        OutstandingCommand permit =
+                state.getOutstanding(toCommand(command, model).device()).getFirst();
+        state.putOutstanding(new OutstandingCommand(
+                permit.permitId(),
+                permit.holder(),
+                permit.command(),
+                Phase.OVERDUE,
+                permit.checkVersion(),
+                permit.windowEndMs()));
         return this;
     }
 

@@ -42,6 +42,25 @@ class RecentTripsTest {
     }
 
     @Test
+    void keepsTheTripsOfAnOverdueDisconnectorUntilItsCommandEnds() {
+        trips.addTrip(new Trip(3, 12));
+        OutstandingCommand permit =
+                state.getOutstanding(state.listOutstandingDevices()[0]).getFirst();
+
+        state.putOutstanding(new OutstandingCommand(
+                permit.permitId(), permit.holder(), permit.command(), OutstandingCommand.Phase.OVERDUE, 10, 0));
+        assertThat(trips.listTrips()).containsExactly(new Trip(3, 12));
+        assertThat(trips.getOldestDispatchVersion(OutstandingCommand.Phase.OVERDUE))
+                .isEqualTo(10);
+        assertThat(trips.getOldestDispatchVersion(OutstandingCommand.Phase.DISPATCHED))
+                .isEqualTo(Long.MAX_VALUE);
+
+        state.removeOutstanding(permit.command().device(), permit.permitId());
+        assertThat(trips.listTrips()).isEmpty();
+        assertThat(trips.getLatestTripVersion()).isEqualTo(Long.MIN_VALUE);
+    }
+
+    @Test
     void countsATripOnlyForEarlierChecks() {
         trips.addTrip(new Trip(3, 12));
 

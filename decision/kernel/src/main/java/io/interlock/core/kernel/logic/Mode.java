@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /** How a {@link Frame} turns the {@link Status} of a point into its value. A world decides the UNCERTAIN ones. */
 public enum Mode {
-    /** Every unknown point, and every device with a permit, has the value that the world gives it. */
+    /** Every unknown point, every device with a permit, and every breaker that may reclose has the value that the world gives it. */
     WORLD,
     /** The certain graph: all of those are open or dead. */
     CERTAIN,
@@ -47,6 +47,11 @@ public enum Mode {
     Truth getValue(int status) {
         if ((status & (Status.UNKNOWN | Status.PERMITS)) == 0) {
             return Truth.of(status == Status.ACTIVE);
+        }
+        // These are the modes of an opening's own rules, which take a tripped breaker as it reads.
+        if (status == Status.RECLOSING
+                && (this == UNKNOWN_INACTIVE || this == UNKNOWN_ACTIVE || this == UNKNOWN_SELECTED)) {
+            return Truth.FALSE;
         }
         return switch (this) {
             case WORLD, UNKNOWN_SELECTED -> Truth.UNCERTAIN;

@@ -55,10 +55,21 @@ public record Facts(
                 state, permit.checkVersion(), tripVersion, replacedKey, replacedStatus, substitution, recorder);
     }
 
+    /**
+     * Returns the view in which each breaker that has tripped after {@code version} is unknown, because it may reclose. If
+     * there is one, so is each live sensor, whose report can lag behind that of the trip.
+     */
     public Facts withTripsAfter(long version) {
-        return version == tripVersion || state.getRecentTrips().isEmpty()
+        return state.getRecentTrips().getLatestTripVersion() <= version
                 ? this
-                : new Facts(state, checkVersion, version, replacedKey, replacedStatus, substitution, recorder);
+                : new Facts(
+                        state,
+                        checkVersion,
+                        version,
+                        replacedKey,
+                        replacedStatus,
+                        Substitution.LIVE_SENSORS_UNKNOWN,
+                        recorder);
     }
 
     /** Returns a view in which {@code key}, and no other, has a {@code status} that may differ from the state's. */
@@ -93,9 +104,10 @@ public record Facts(
         if (checkVersion != OutstandingCommand.NO_RETENTION && (status & Status.UNKNOWN) != 0) {
             Reading retained = state.getRetainedReadings().findReading(key, checkVersion);
             status = retained == null ? status : (status & Status.PERMITS) | Status.of(retained);
+            status = status == 0 && state.isReclosing(key) ? Status.RECLOSING : status;
         }
         if (tripVersion != NO_TRIPS && state.getRecentTrips().hasTripAfter(key, tripVersion)) {
-            status = (status & ~Status.ACTIVE) | Status.UNKNOWN;
+            status = status == Status.RECLOSING ? Status.UNKNOWN : (status & ~Status.ACTIVE) | Status.UNKNOWN;
         }
         if (substitution != Substitution.NONE && key < state.getNodeKey(0)) {
             status = substituteStatus(key, status);

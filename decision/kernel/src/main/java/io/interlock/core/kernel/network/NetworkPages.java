@@ -17,6 +17,9 @@ import java.util.function.IntConsumer;
  * @param tripVersions the version of the latest trip of each of the {@code trippedBreakers}, and 0 for other switches
  * @param closedEarths the earthing switches that read CLOSED, now or in any retained readings
  * @param movingDisconnectors the disconnectors with a command that is within its operating window
+ * @param overdueDisconnectors the disconnectors with a command that is past that window
+ * @param tripBounds a few versions that summarize the {@link RecentTrips}
+ * @param reclosingBreakers the breakers whose auto-reclose can still follow their last trip
  */
 record NetworkPages(
         PagedByteArray readings,
@@ -30,6 +33,9 @@ record NetworkPages(
         PagedIntSet travelingDevices,
         PagedIntSet closedEarths,
         PagedIntSet movingDisconnectors,
+        PagedIntSet overdueDisconnectors,
+        PagedLongArray tripBounds,
+        PagedIntSet reclosingBreakers,
         PagedListMap<OutstandingCommand> outstandingByDevice,
         PagedListMap<String> portableEarthsByNode,
         PagedListMap<Hold> holdsBySection) {
@@ -55,6 +61,9 @@ record NetworkPages(
                 new PagedIntSet(pointCount),
                 new PagedIntSet(pointCount),
                 new PagedIntSet(pointCount),
+                new PagedIntSet(pointCount),
+                RecentTrips.createInitialBounds(),
+                new PagedIntSet(pointCount),
                 new PagedListMap<>(pointCount),
                 new PagedListMap<>(nodeCount),
                 new PagedListMap<>(model.getSectionCount()));
@@ -73,6 +82,9 @@ record NetworkPages(
                 travelingDevices.copy(),
                 closedEarths.copy(),
                 movingDisconnectors.copy(),
+                overdueDisconnectors.copy(),
+                tripBounds.copy(),
+                reclosingBreakers.copy(),
                 outstandingByDevice.copy(),
                 portableEarthsByNode.copy(),
                 holdsBySection.copy());
@@ -90,6 +102,9 @@ record NetworkPages(
         travelingDevices.moveTo(target.travelingDevices);
         closedEarths.moveTo(target.closedEarths);
         movingDisconnectors.moveTo(target.movingDisconnectors);
+        overdueDisconnectors.moveTo(target.overdueDisconnectors);
+        tripBounds.moveTo(target.tripBounds);
+        reclosingBreakers.moveTo(target.reclosingBreakers);
         outstandingByDevice.moveTo(target.outstandingByDevice);
         portableEarthsByNode.moveTo(target.portableEarthsByNode);
         holdsBySection.moveTo(target.holdsBySection);
@@ -104,6 +119,7 @@ record NetworkPages(
         statuses.forEachDifference(other.statuses, action);
         retainedReadings.forEachDifference(other.retainedReadings, action);
         tripVersions.forEachDifference(other.tripVersions, action);
+        reclosingBreakers.forEachDifference(other.reclosingBreakers, action);
         outstandingByDevice.forEachDifference(other.outstandingByDevice, action);
     }
 }

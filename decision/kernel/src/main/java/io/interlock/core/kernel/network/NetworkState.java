@@ -209,6 +209,16 @@ public class NetworkState {
         pages.taggedDevices().set(device, isTagged);
     }
 
+    /** Returns whether an auto-reclose can still follow the last trip of {@code breaker}. */
+    public final boolean isReclosing(int breaker) {
+        return pages.reclosingBreakers().contains(breaker);
+    }
+
+    public final void setReclosing(int breaker, boolean isReclosing) {
+        pages.reclosingBreakers().set(breaker, isReclosing);
+        updatePoint(breaker);
+    }
+
     public final boolean isOutOfService(int sensor) {
         return pages.outOfServiceSensors().contains(sensor);
     }
@@ -270,16 +280,11 @@ public class NetworkState {
     }
 
     private void setOutstanding(int device, List<OutstandingCommand> commands) {
-        boolean wasMoving = pages.movingDisconnectors().contains(device);
+        List<OutstandingCommand> previous = getOutstanding(device);
         pages.outstandingByDevice().put(device, commands);
-        pages.movingDisconnectors()
-                .set(
-                        device,
-                        model.getSwitchKind(device) == SwitchKind.DISCONNECTOR
-                                && commands.stream().anyMatch(RecentTrips::isWithinWindow));
         updatePoint(device);
-        if (wasMoving) {
-            recentTrips.removeOutdatedTrips();
+        if (model.getSwitchKind(device) == SwitchKind.DISCONNECTOR) {
+            recentTrips.updateDisconnector(device, previous);
         }
     }
 
@@ -304,7 +309,8 @@ public class NetworkState {
                             getReading(point) == Reading.CLOSED
                                     || retainedReadings.findReading(point, Long.MIN_VALUE) == Reading.CLOSED);
         }
-        setStatus(point, Status.of(isOutOfService(point) ? Reading.DEAD : getReading(point), getOutstanding(point)));
+        int status = Status.of(isOutOfService(point) ? Reading.DEAD : getReading(point), getOutstanding(point));
+        setStatus(point, status == 0 && isReclosing(point) ? Status.RECLOSING : status);
     }
 
     private void setStatus(int key, int status) {

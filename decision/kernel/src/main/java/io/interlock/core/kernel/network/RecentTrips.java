@@ -1,14 +1,23 @@
 package io.interlock.core.kernel.network;
 
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.storage.PagedIntSet;
+import io.interlock.core.kernel.storage.PagedLongArray;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * The breakers that have tripped since the dispatch of a disconnector that is still within its operating window. Each may
- * reclose. It has at most one entry for each breaker.
+ * The breakers that have tripped since the oldest dispatch of a disconnector that is still outstanding. Each may reclose.
+ * It has at most one entry for each breaker.
  */
 public final class RecentTrips {
+    /** The indices in {@link NetworkPages#tripBounds}. */
+    private static final int LATEST_TRIP = 0;
+
+    private static final int OLDEST_DISPATCHED = 1;
+    private static final int OLDEST_OVERDUE = 2;
+
     private final NetworkPages pages;
     private final IntConsumer listener;
 
@@ -21,11 +30,16 @@ public final class RecentTrips {
         this.listener = listener;
     }
 
+    static PagedLongArray createInitialBounds() {
+        return PagedLongArray.copyOf(new long[] {Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE});
+    }
+
     /** Ignores {@code trip} unless the state already has a permit that it concerns. */
     public void addTrip(Trip trip) {
-        if (!isEmpty() || trip.version() > findOldestDispatch(trip.version() - 1)) {
+        if (trip.version() > getOldestDispatchVersion()) {
             pages.trippedBreakers().set(trip.breaker(), true);
             pages.tripVersions().set(trip.breaker(), trip.version());
+            pages.tripBounds().set(LATEST_TRIP, Math.max(getLatestTripVersion(), trip.version()));
             listener.accept(trip.breaker());
         }
     }
@@ -43,6 +57,34 @@ public final class RecentTrips {
         return pages.trippedBreakers().listElements();
     }
 
+    /** Returns {@link Long#MIN_VALUE} if there is no trip. */
+    public long getLatestTripVersion() {
+        return pages.tripBounds().get(LATEST_TRIP);
+    }
+
+    /** Returns the oldest check version of a disconnector's command in {@code phase}, or {@link Long#MAX_VALUE}. */
+    public long getOldestDispatchVersion(Phase phase) {
+        return pages.tripBounds().get(getBoundIndex(phase));
+    }
+
+    /** Returns the disconnectors with a command in {@code phase}, which must not be ISSUED, in ascending order. */
+    public IntList getDisconnectors(Phase phase) {
+        return getDisconnectorSet(phase).listElements();
+    }
+
+    /** Removes the trips that the log entries up to {@code version} have reported. */
+    public void removeTripsUpTo(long version) {
+        getBreakers().forEach(breaker -> {
+            if (pages.tripVersions().get(breaker) <= version) {
+                pages.trippedBreakers().set(breaker, false);
+                pages.tripVersions().set(breaker, 0);
+            }
+        });
+        if (isEmpty()) {
+            pages.tripBounds().set(LATEST_TRIP, Long.MIN_VALUE);
+        }
+    }
+
     boolean isEmpty() {
         return pages.trippedBreakers().isEmpty();
     }
@@ -51,41 +93,46 @@ public final class RecentTrips {
         return pages.trippedBreakers().contains(key) && pages.tripVersions().get(key) > version;
     }
 
-    static boolean isWithinWindow(OutstandingCommand permit) {
-        return permit.phase() == OutstandingCommand.Phase.DISPATCHED;
+    /** Follows the replacement of the commands {@code previous} of {@code disconnector}, and removes the trips that concern no permit. */
+    void updateDisconnector(int disconnector, List<OutstandingCommand> previous) {
+        long previousOldestVersion = getOldestDispatchVersion();
+        for (Phase phase : List.of(Phase.DISPATCHED, Phase.OVERDUE)) {
+            List<OutstandingCommand> current = pages.outstandingByDevice().get(disconnector);
+            getDisconnectorSet(phase).set(disconnector, current.stream().anyMatch(permit -> permit.phase() == phase));
+            long version = findOldestVersion(current, phase);
+            long bound = getOldestDispatchVersion(phase);
+            if (version > bound && findOldestVersion(previous, phase) == bound) {
+                bound = getDisconnectors(phase)
+                        .intStream()
+                        .mapToLong(device ->
+                                findOldestVersion(pages.outstandingByDevice().get(device), phase))
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+            }
+            pages.tripBounds().set(getBoundIndex(phase), Math.min(bound, version));
+        }
+        if (getOldestDispatchVersion() > previousOldestVersion) {
+            removeTripsUpTo(getOldestDispatchVersion());
+        }
     }
 
-    /** Removes the trips that no longer concern any permit. */
-    void removeOutdatedTrips() {
-        if (isEmpty()) {
-            return;
-        }
-        IntList breakers = getBreakers();
-        long oldestTripVersion =
-                breakers.intStream().mapToLong(pages.tripVersions()::get).min().orElseThrow();
-        long dispatchVersion = findOldestDispatch(oldestTripVersion - 1);
-        breakers.forEach(breaker -> {
-            if (pages.tripVersions().get(breaker) <= dispatchVersion) {
-                pages.trippedBreakers().set(breaker, false);
-                pages.tripVersions().set(breaker, 0);
-            }
-        });
+    private long getOldestDispatchVersion() {
+        return Math.min(getOldestDispatchVersion(Phase.DISPATCHED), getOldestDispatchVersion(Phase.OVERDUE));
     }
 
-    /**
-     * Returns the oldest check version of a disconnector within its operating window, or {@link Long#MAX_VALUE}. The
-     * search ends at the first one that is at most {@code sufficientVersion}.
-     */
-    private long findOldestDispatch(long sufficientVersion) {
-        long oldestVersion = Long.MAX_VALUE;
-        IntList devices = pages.movingDisconnectors().listElements();
-        for (int index = 0; index < devices.size() && oldestVersion > sufficientVersion; index++) {
-            for (OutstandingCommand permit : pages.outstandingByDevice().get(devices.getInt(index))) {
-                if (isWithinWindow(permit)) {
-                    oldestVersion = Math.min(oldestVersion, permit.checkVersion());
-                }
-            }
+    private PagedIntSet getDisconnectorSet(Phase phase) {
+        return phase == Phase.OVERDUE ? pages.overdueDisconnectors() : pages.movingDisconnectors();
+    }
+
+    private static int getBoundIndex(Phase phase) {
+        return phase == Phase.OVERDUE ? OLDEST_OVERDUE : OLDEST_DISPATCHED;
+    }
+
+    private static long findOldestVersion(List<OutstandingCommand> commands, Phase phase) {
+        long version = Long.MAX_VALUE;
+        for (OutstandingCommand permit : commands) {
+            version = permit.phase() == phase ? Math.min(version, permit.checkVersion()) : version;
         }
-        return oldestVersion;
+        return version;
     }
 }

@@ -14,6 +14,12 @@ public final class Status {
     public static final int OPEN_PERMIT = 1 << 4;
     public static final int PERMITS = CLOSE_PERMIT | OPEN_PERMIT;
 
+    /**
+     * The whole status of a breaker that reads OPEN, has no permit, and may reclose by itself. It counts like a permit to
+     * close, except in the rules of an opening. No other status has {@link #IN_TRAVEL} without {@link #UNKNOWN}.
+     */
+    public static final int RECLOSING = CLOSE_PERMIT | IN_TRAVEL;
+
     private Status() {}
 
     public static int of(Reading reading) {

@@ -56,6 +56,18 @@ public record DisconnectorInTravelRule() implements Rule {
                 matchAnyCurrent(close, current -> current.feedsSide(close.getFrameBefore())), loadsAny);
     }
 
+    /** Returns the violation for the one disconnector {@code device}, whose reading must be unknown. */
+    public static Formula loadsDisconnector(SwitchMovement close, RuleScope scope, int device, boolean isInTravel) {
+        Frame bay = close.getFrameBefore().withView(View.WITHOUT_BREAKERS).withPosition(device, true);
+        return allOf(
+                isInTravel
+                        ? Formula.of(true)
+                        : close.matchEitherSide(
+                                (near, far) -> bay.connects(near, scope.model().getNode1(device))),
+                lacksBypassAnd(
+                        close, scope, device, duty -> matchAnyCurrent(close, current -> current.startsThrough(duty))));
+    }
+
     @Override
     public boolean namesDisconnectors() {
         return true;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A bit set in a {@link PagedArray}, with the same rules for copies and threads. */
@@ -63,6 +64,15 @@ public final class PagedIntSet {
             size += isMember ? 1 : -1;
             cachedElements = null;
         }
+    }
+
+    /** Passes each element of only one of this set and {@code other}, which must have the same capacity, to {@code action}. */
+    public void forEachDifference(PagedIntSet other, IntConsumer action) {
+        words.forEachDifference(other.words, index -> {
+            for (long word = words.get(index) ^ other.words.get(index); word != 0; word &= word - 1) {
+                action.accept(index * Long.SIZE + Long.numberOfTrailingZeros(word));
+            }
+        });
     }
 
     /** Returns an immutable list in ascending order. It fills a cache, so only the owning thread may call it. */

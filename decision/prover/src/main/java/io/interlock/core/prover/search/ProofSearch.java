@@ -95,7 +95,7 @@ public final class ProofSearch implements Prover {
     @Override
     public List<Step> findProof(Claim claim) {
         Solution solution = switch (claim.kind()) {
-            case PASSES_AFTER_OPENING -> solveFormula(claim.formula(), claim.facts());
+            case PASSES_AFTER_OPENING, PASSES_AFTER_RECLOSE -> solveFormula(claim.formula(), claim.facts());
             case PASSES_WITHOUT_SENSORS -> solveBriefly(claim.formula(), claim.facts());
             case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));

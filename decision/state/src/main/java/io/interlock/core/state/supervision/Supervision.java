@@ -12,6 +12,7 @@ import io.interlock.core.api.Tag;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -22,6 +23,7 @@ import io.interlock.core.state.log.SkippedRange;
 import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.RecloseWindows;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.Transaction;
 import java.util.HashMap;
@@ -349,6 +351,11 @@ public final class Supervision {
                 addRecentTrips(tables, transaction);
             }
         }
+        if (transaction.getFormatLevel() < RecloseWindows.FORMAT_LEVEL) {
+            // These levels keep no trip for an overdue disconnector.
+            RecentTrips trips = tables.grid().getTopology().getRecentTrips();
+            trips.removeTripsUpTo(trips.getOldestDispatchVersion(OutstandingCommand.Phase.DISPATCHED));
+        }
         alarms.applyChanges(model, alarmIdSupplier, transaction);
         if (isModelChanged) {
             alarms.retainStations(model, transaction);
@@ -421,6 +428,7 @@ public final class Supervision {
                         .getTopology()
                         .getRecentTrips()
                         .addTrip(new RecentTrips.Trip(device, transaction.getVersion()));
+                tables.recloseWindows().startWindow(device, transaction);
             }
         }
     }

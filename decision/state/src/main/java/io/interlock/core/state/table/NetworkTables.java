@@ -19,13 +19,14 @@ public record NetworkTables(
         StationTable stations,
         PermitTable permits,
         TagTable tags,
-        TimedTable<SensorOutage> outages) {
+        TimedTable<SensorOutage> outages,
+        RecloseWindows recloseWindows) {
     /**
      * The stored form. Lists without ids follow the indices of {@code model}.
      *
      * @param reportedValues one code for each point, in Base64
      * @param retainedReadings those that an outstanding permit retains, oldest first
-     * @param recentTrips those since the dispatch of a disconnector that is within its operating window
+     * @param recentTrips those since the dispatch of an outstanding disconnector; below format level 5, only of one within its operating window
      */
     public record Snapshot(
             EncodedModel model,
@@ -36,13 +37,14 @@ public record NetworkTables(
             List<Tag> tags,
             List<SensorOutage> outages,
             @SinceLevel(2) List<RetainedReading> retainedReadings,
-            @SinceLevel(value = 4, omittable = true) List<RecentTrips.Trip> recentTrips) {}
+            @SinceLevel(value = 4, omittable = true) List<RecentTrips.Trip> recentTrips,
+            @SinceLevel(5) List<RecloseWindows.Window> recloseWindows) {}
 
     public static NetworkTables createEmpty(CompiledModel model) {
         VersionedTopology grid =
                 new VersionedTopology(model, new long[model.getGrid().getSectionCount()]);
         return assembleTables(
-                grid, StationTable.createEmpty(grid), new PermitTable(grid), new TagTable(grid), List.of());
+                grid, StationTable.createEmpty(grid), new PermitTable(grid), new TagTable(grid), List.of(), List.of());
     }
 
     public static NetworkTables fromSnapshot(Snapshot snapshot, CompiledModel model, long logTimeMs) {
@@ -57,7 +59,7 @@ public record NetworkTables(
         snapshot.recentTrips().forEach(grid.getTopology().getRecentTrips()::addTrip);
         TagTable tags = new TagTable(grid);
         snapshot.tags().forEach(tags::storeTag);
-        return assembleTables(grid, stations, permits, tags, snapshot.outages());
+        return assembleTables(grid, stations, permits, tags, snapshot.outages(), snapshot.recloseWindows());
     }
 
     private static NetworkTables assembleTables(
@@ -65,13 +67,15 @@ public record NetworkTables(
             StationTable stations,
             PermitTable permits,
             TagTable tags,
-            List<SensorOutage> outages) {
+            List<SensorOutage> outages,
+            List<RecloseWindows.Window> recloseWindows) {
         NetworkTables tables = new NetworkTables(
                 grid,
                 stations,
                 permits,
                 tags,
-                new TimedTable<>(SensorOutage::sensor, SensorOutage::expiresAtLogTimeMs));
+                new TimedTable<>(SensorOutage::sensor, SensorOutage::expiresAtLogTimeMs),
+                new RecloseWindows(grid, recloseWindows));
 
         outages.forEach(outage -> tables.storeOutage(outage.sensor(), outage));
         return tables;
@@ -87,7 +91,8 @@ public record NetworkTables(
                 tags.getTags(),
                 outages.getValues(),
                 grid.listRetainedReadings(),
-                grid.getTopology().getRecentTrips().listTrips());
+                grid.getTopology().getRecentTrips().listTrips(),
+                recloseWindows.getWindows());
     }
 
     /** Returns an immutable copy in constant time, which supports only {@link #openVersion}. */
@@ -102,7 +107,12 @@ public record NetworkTables(
 
     private NetworkTables copyOnto(VersionedTopology gridCopy) {
         return new NetworkTables(
-                gridCopy, stations.copy(gridCopy), permits.copy(gridCopy), tags.copy(gridCopy), outages.copy());
+                gridCopy,
+                stations.copy(gridCopy),
+                permits.copy(gridCopy),
+                tags.copy(gridCopy),
+                outages.copy(),
+                recloseWindows.copy(gridCopy));
     }
 
     /** Returns the tables for {@code model}, which must contain each tag's target and each dispatched device. */
@@ -120,7 +130,8 @@ public record NetworkTables(
                 stations.migrateTable(next, migration, transaction.getLogTimeMs()),
                 permits.migrateTable(next, migration, transaction),
                 tags.migrateTable(next, migration),
-                remainingOutages);
+                remainingOutages,
+                recloseWindows.getWindows());
         for (RecentTrips.Trip trip : grid.getTopology().getRecentTrips().listTrips()) {
             int breaker = migration.getNextPoint(trip.breaker());
             if (breaker != IdIndex.ABSENT) {
@@ -146,6 +157,7 @@ public record NetworkTables(
     public void startTerm(EntryContent.NewTerm newTerm, long previousLogTimeMs, long logTimeMs) {
         long unprovenMs = logTimeMs - Math.max(previousLogTimeMs, newTerm.provenLogTimeMs());
         permits.restartTimers(logTimeMs, unprovenMs);
+        recloseWindows.extendWindows(unprovenMs);
         if (newTerm.hasJumped()) {
             stations.excludeJump(logTimeMs - previousLogTimeMs);
         } else {
@@ -170,13 +182,17 @@ public record NetworkTables(
     }
 
     public boolean isTimerDue(long logTimeMs) {
-        return stations.isTimerDue(logTimeMs) || permits.isTimerDue(logTimeMs) || outages.isTimerDue(logTimeMs);
+        return stations.isTimerDue(logTimeMs)
+                || permits.isTimerDue(logTimeMs)
+                || outages.isTimerDue(logTimeMs)
+                || recloseWindows.isTimerDue(logTimeMs);
     }
 
     /** Fires the timers that are due at the transaction's time, and ends the outages due by {@code outageLimitMs}. */
     public void fireTimers(long outageLimitMs, Transaction transaction) {
         stations.fireTimers(transaction);
         permits.fireTimers(transaction);
+        recloseWindows.fireTimers(transaction);
         outages.fireTimers(outageLimitMs, outage -> applyOutage(outage.sensor(), null, transaction));
     }
 

@@ -1,0 +1,81 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.StationLink;
+import io.interlock.core.format.SinceLevel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import java.util.List;
+
+/** The time after each reported trip in which the breaker may reclose by itself. It is timed like an operating window. */
+public final class RecloseWindows {
+    /** The first format level that has {@code autoRecloseMs}, and that keeps the trips since an overdue dispatch. */
+    public static final int FORMAT_LEVEL = 5;
+
+    /** Each end needs a log entry, so this bounds those of a storm. */
+    private static final long END_RESOLUTION_MS = 100;
+
+    private final VersionedTopology grid;
+    private final TimedTable<Window> windows;
+
+    /** From {@code endLogTimeMs} on, a reclose of {@code breaker} would have been reported. */
+    @SinceLevel(FORMAT_LEVEL)
+    public record Window(String breaker, long endLogTimeMs) {}
+
+    /** Creates a table with those of {@code stored} that name a breaker of {@code grid}. */
+    RecloseWindows(VersionedTopology grid, List<Window> stored) {
+        this(grid, new TimedTable<>(Window::breaker, Window::endLogTimeMs));
+        for (Window window : stored) {
+            int point = grid.getModel().getPoints().findIndex(window.breaker());
+            if (point != IdIndex.ABSENT
+                    && grid.getModel().isSwitch(point)
+                    && grid.getModel().getSwitchKind(point) == SwitchKind.BREAKER) {
+                storeWindow(point, window.endLogTimeMs());
+            }
+        }
+    }
+
+    private RecloseWindows(VersionedTopology grid, TimedTable<Window> windows) {
+        this.grid = grid;
+        this.windows = windows;
+    }
+
+    RecloseWindows copy(VersionedTopology gridCopy) {
+        return new RecloseWindows(gridCopy, windows.copy());
+    }
+
+    List<Window> getWindows() {
+        return windows.getValues();
+    }
+
+    /** Records the trip of {@code breaker} in {@code transaction}. A breaker without {@code autoRecloseMs} gets no window. */
+    public void startWindow(int breaker, Transaction transaction) {
+        Integer autoRecloseMs = grid.getModel().getSwitch(breaker).autoRecloseMs();
+        if (autoRecloseMs != null) {
+            long durationMs = autoRecloseMs + StationLink.MAX_AGE_MS;
+            long endMs = transaction.getLogTimeMs() + durationMs + durationMs / TrackedPermit.CLOCK_RATE_DIVISOR;
+            storeWindow(breaker, Math.ceilDiv(endMs, END_RESOLUTION_MS) * END_RESOLUTION_MS);
+        }
+    }
+
+    /** Keeps {@code unprovenMs} of log time from counting as real time. Must precede the timers of a term's first entry. */
+    void extendWindows(long unprovenMs) {
+        getWindows()
+                .forEach(window -> windows.putValue(new Window(window.breaker(), window.endLogTimeMs() + unprovenMs)));
+    }
+
+    boolean isTimerDue(long logTimeMs) {
+        return windows.isTimerDue(logTimeMs);
+    }
+
+    void fireTimers(Transaction transaction) {
+        windows.fireTimers(transaction.getLogTimeMs(), window -> {
+            windows.removeValue(window.breaker());
+            grid.getTopology().setReclosing(grid.getModel().getPoints().requireIndex(window.breaker()), false);
+        });
+    }
+
+    private void storeWindow(int breaker, long endLogTimeMs) {
+        windows.putValue(new Window(grid.getModel().getPoints().getId(breaker), endLogTimeMs));
+        grid.getTopology().setReclosing(breaker, true);
+    }
+}
