@@ -25,9 +25,10 @@ import java.util.function.Predicate;
 
 /** A leader's state machine without replication, whose stations report their normal positions. */
 public final class InProcessLeader {
-    private final InterlockState state;
-    private final Decider decider;
+    private final PhysicalGrid field;
     private final List<String> stations;
+    private InterlockState state;
+    private Decider decider;
     private long nowMs;
 
     /** The users "first" and "second" have all roles. */
@@ -38,20 +39,31 @@ public final class InProcessLeader {
         decider.decideBootstrap(new EntryContent.Bootstrap(
                 1, model, RuleModes.DEFAULTS, List.of(createAccount("first"), createAccount("second"))));
         GridModel grid = state.getModel();
-        PhysicalGrid field = new PhysicalGrid(
+        field = new PhysicalGrid(
                 grid.getDefinition(), device -> grid.getSwitch(device).normalPosition() == Position.CLOSED);
         stations = grid.getDefinition().stations().stream()
                 .map(ModelDefinition.Station::id)
                 .toList();
-        decider.decideTelemetry(new TelemetryBatch(
-                "g1",
-                stations.stream()
-                        .map(station -> createSnapshotReport(station, field))
-                        .toList(),
-                stations,
-                List.of(),
-                true));
+        connectStations(stations);
+    }
+
+    /** Links each of {@code connected}, and sends its snapshot. */
+    public void connectStations(List<String> connected) {
+        List<StationReport> reports =
+                connected.stream().map(this::createSnapshotReport).toList();
+        decider.decideTelemetry(new TelemetryBatch("g1", reports, connected, List.of(), false));
         advanceTime(1, station -> true);
+    }
+
+    /** Continues in the next term with the indexes of {@code context}, as a new leader does. */
+    public void startTerm(InterlockState context) {
+        decider = new Decider(
+                new StateWriter(context, state.publishVersion()),
+                state.getTerm() + 1,
+                ArchiveLookup.EMPTY,
+                applied -> {});
+        state = context;
+        decider.startTerm(++nowMs, nowMs, new EntryContent.NewTerm(false, 0));
     }
 
     public InterlockState getState() {
@@ -70,7 +82,7 @@ public final class InProcessLeader {
     public void advanceTime(long durationMs, Predicate<String> isReporting) {
         nowMs += durationMs;
         decider.advanceTime(nowMs, nowMs);
-        StationReport.Watermark watermark = new StationReport.Watermark(1, nowMs, nowMs);
+        StationReport.Watermark watermark = new StationReport.Watermark(state.getTerm(), nowMs, nowMs);
         List<StationReport> reports = stations.stream()
                 .filter(isReporting)
                 .map(station -> new StationReport(station, 1, 0, 0, null, List.of(), List.of(), watermark))
@@ -78,22 +90,22 @@ public final class InProcessLeader {
         decider.decideTelemetry(new TelemetryBatch("g1", reports, List.of(), List.of(), false));
     }
 
-    private StationReport createSnapshotReport(String station, PhysicalGrid field) {
+    private StationReport createSnapshotReport(String station) {
         GridModel model = state.getModel();
         List<StationReport.PointReading> readings = model.getStationPoints(
                         model.getStations().requireIndex(station))
                 .intStream()
                 .mapToObj(point ->
-                        new StationReport.PointReading(model.getPoints().getId(point), readValue(point, field)))
+                        new StationReport.PointReading(model.getPoints().getId(point), readValue(point)))
                 .toList();
         return new StationReport(
                 station, 1, 0, 0, new StationReport.Snapshot(readings, 1, List.of()), List.of(), List.of(), null);
     }
 
-    private PointValue readValue(int point, PhysicalGrid field) {
+    private PointValue readValue(int point) {
         GridModel model = state.getModel();
         if (model.isSwitch(point)) {
-            return field.isClosed(point) ? PointValue.CLOSED : PointValue.OPEN;
+            return PointValue.valueOf(model.getSwitch(point).normalPosition().name());
         }
         return field.isLive(model.getNodes().getId(model.getNode1(point))) ? PointValue.LIVE : PointValue.DEAD;
     }

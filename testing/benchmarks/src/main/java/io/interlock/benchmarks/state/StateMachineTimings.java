@@ -128,17 +128,11 @@ public final class StateMachineTimings {
         }
         printDurations("decide and cancel a command", 3_000, this::decideAndCancel);
         printDurations("one watermark of every station", 200, this::sendWatermarks);
-        printDurations("copy", 200, state::copy);
+
         printDurations("create a snapshot", 200, state::createSnapshot);
         printDurations("add a hold", HOLD_COUNT, this::requestHold);
         printDurations("decide and cancel with 200 holds", 3_000, this::decideAndCancel);
         EncodedModel model = state.getEncodedModel();
-        printSamples("activate a model", 10, () -> {
-            Resource change = submitRequest("first", new Request.ProposeModel(null, model, "timing"));
-            state.createModelPreparation().run();
-            return measureDurationNs(() -> approveChange(change));
-        });
-        printDurations("first commands after activation", 100, this::decideAndCancel);
         for (Object value : List.of(definition, model, state.createSnapshot())) {
             String label = "encode and decode " + value.getClass().getSimpleName() + ", "
                     + BinaryCodec.encode(value).length / 1_000 + " kB";
