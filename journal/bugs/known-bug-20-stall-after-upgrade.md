@@ -8,6 +8,8 @@ took 107 and 65 ms, and tasks waited for I/O for under 1% of the time.
 All replicas of that check share one disk, whose stall would stop a majority. That remains the suspected cause, and is unconfirmed. In a simulation, the stalled
 disk of one of three replicas, leader or follower, delayed no answer. With two, no answer can be durable.
 
-**Test.** `LogOutputTest.writesALogLineOnTheThreadThatLogsIt` is expected to fail. Log lines are written synchronously, so a stalled disk behind standard error also stops any
-event loop that logs. That could explain why the gateways' polls timed out, which a stall of the replicated log does not. It was not shown on a real cluster.
-An asynchronous appender was not tried: a replica that halts would lose the lines that say why.
+**Fix.** Log lines were written synchronously, so a stalled disk behind standard error also stopped any event loop that logged. That could explain why the
+gateways' polls timed out, which a stall of the replicated log does not. It was not shown on a real cluster. Lines now pass through a bounded queue to one thread.
+A process waits up to 2 s for that queue before it exits or halts. Logback's `AsyncAppender` was rejected: it drops silently, and flushes only by stopping.
+
+**Test.** `LogOutputTest` stalls standard error, overflows the queue, and expects the count of dropped lines.

@@ -7,13 +7,13 @@
     <Value>warm-up</Value>
     <OnMatch>DENY</OnMatch>
   </turboFilter>
-  <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
+  <appender name="text" class="io.interlock.cli.logging.QueuedConsoleAppender">
     <target>System.err</target>
     <encoder>
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSXXX"} %-5level [%thread] %logger{0}: %replace(%msg %kvp){'\p{Cntrl}', ' '}%n</pattern>
     </encoder>
   </appender>
-  <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
+  <appender name="json" class="io.interlock.cli.logging.QueuedConsoleAppender">
     <target>System.err</target>
     <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
       <withSequenceNumber>false</withSequenceNumber>

@@ -1,5 +1,6 @@
 package io.interlock.cli;
 
+import io.interlock.cli.logging.LogQueue;
 import io.interlock.core.InvalidInputException;
 import io.interlock.deployment.ChildProcess;
 import java.io.UncheckedIOException;
@@ -43,10 +44,12 @@ public final class Main {
             try {
                 LoggerFactory.getLogger(Main.class)
                         .error("Stopping after an exception on thread {}", thread.getName(), error);
+                LogQueue.flush();
             } finally {
                 Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
             }
         });
+        Runtime.getRuntime().addShutdownHook(new Thread(LogQueue::flush, "log-flush"));
         ChildProcess.exitWithParent();
         System.exit(executeCommand(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
@@ -103,6 +106,7 @@ public final class Main {
     }
 
     private static int reportError(Exception error, CommandLine command) {
+        LogQueue.flush();
         if (error instanceof InvalidInputException || error instanceof UncheckedIOException) {
             command.getErr().println("error: " + error.getMessage());
             return CommandLine.ExitCode.USAGE;

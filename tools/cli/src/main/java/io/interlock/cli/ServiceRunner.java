@@ -1,6 +1,7 @@
 package io.interlock.cli;
 
 import io.interlock.archive.store.RocksDbLibrary;
+import io.interlock.cli.logging.LogQueue;
 import io.interlock.deployment.AotCache;
 import io.interlock.deployment.CompilerPriority;
 import io.interlock.gateway.GatewayConfiguration;
@@ -20,9 +21,17 @@ public final class ServiceRunner {
         CompilerPriority.lowerInBackground();
         RocksDbLibrary.startLoading();
         ReplicaProcess process = ReplicaProcess.start(Json.read(configurationFile, ReplicaConfiguration.class));
-        Runtime.getRuntime().addShutdownHook(new Thread(process::close, "shutdown"));
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            process.close();
+                            LogQueue.flush();
+                        },
+                        "shutdown"));
         AotCache.findConfigured().ifPresent(AotCache::createInBackground);
-        System.err.println("error: " + process.awaitFatalError());
+        String fatalError = process.awaitFatalError();
+        LogQueue.flush();
+        System.err.println("error: " + fatalError);
         return ExitCode.SOFTWARE;
     }
 
