@@ -14,7 +14,10 @@ public interface LogListener {
     /** Reports a new term or leader, null if unknown. Any earlier leadership of this replica has ended. */
     void onLeaderChange(long term, @Nullable String leaderId);
 
-    /** Reports that this replica leads {@code term} and has delivered its whole log, so that it may append. */
+    /**
+     * Reports that this replica leads {@code term} and has delivered its whole log, so that it may append. No entry of
+     * {@code term} need be committed yet.
+     */
     void onLeaderReady(long term);
 
     /** Returns whether the entries since the last snapshot are slow to replay, so that one is due early. */

@@ -19,6 +19,10 @@ final class CommitHistory {
         return stateHashes.size();
     }
 
+    long getLastTerm() {
+        return lastTerm;
+    }
+
     int getLeaderCount() {
         return leaderTerms.size();
     }

@@ -243,7 +243,7 @@ class FailoverTest {
             barriers.add(replica.log.awaitReadBarrier());
         }
 
-        assertThat(cluster.findLeader()).as("a leader that has committed").isEmpty();
+        assertThat(cluster.history.getLastTerm()).as("term of the last commit").isEqualTo(term);
         barriers.forEach(cluster::awaitSuccess);
     }
 

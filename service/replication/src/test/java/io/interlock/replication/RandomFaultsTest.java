@@ -26,10 +26,19 @@ class RandomFaultsTest {
     private String badDiskId;
 
     private boolean isChangingMembership;
+    private boolean hasShortFaults;
 
     static LongStream listSeeds() {
+        return listSeeds(100);
+    }
+
+    static LongStream listFewSeeds() {
+        return listSeeds(30);
+    }
+
+    private static LongStream listSeeds(long defaultCount) {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 100));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", defaultCount));
     }
 
     @ParameterizedTest
@@ -42,6 +51,15 @@ class RandomFaultsTest {
     @MethodSource("listSeeds")
     void keepsOneHistoryWhileMembersAreRemovedAndAdded(long seed) {
         isChangingMembership = true;
+        runSimulation(seed);
+    }
+
+    /** Most faults end during the election that they cause, and a read follows many commits at once. */
+    @ParameterizedTest
+    @MethodSource("listFewSeeds")
+    void keepsOneHistoryAndLinearizableReadsThroughShortFaults(long seed) {
+        hasShortFaults = true;
+        isChangingMembership = seed % 7 == 6;
         runSimulation(seed);
     }
 
@@ -58,9 +76,19 @@ class RandomFaultsTest {
         cluster.snapshotBytes = random.nextInt(8) == 0 ? 100_000 : 100;
         cluster.installDurationNs = random.nextInt(100) * SimulatedLogCluster.MILLISECOND_NS;
         cluster.world.setLatency(50_000, random.nextBoolean() ? 500_000 : 10_000_000);
-        cluster.startAll();
+        if (hasShortFaults) {
+            startWithFastSuspicion(seed % 3 == 2);
+        } else {
+            cluster.startAll();
+        }
         for (int i = 0; i < FAULT_COUNT; i++) {
-            injectFault(chooseReplica());
+            if (hasShortFaults && random.nextInt(4) > 0) {
+                injectShortFault(cluster.findLeader()
+                        .filter(leader -> random.nextInt(4) > 0)
+                        .orElseGet(this::chooseReplica));
+            } else {
+                injectFault(chooseReplica());
+            }
             checkReadBarrier(chooseReplica());
             if (isChangingMembership) {
                 requestMembership(random.nextBoolean() ? "r1" : "r2", random.nextBoolean());
@@ -69,6 +97,36 @@ class RandomFaultsTest {
         }
         healAndConverge();
         return cluster.world.getEventCount();
+    }
+
+    private void startWithFastSuspicion(boolean hasMixedReleases) {
+        cluster.seedAddresses.keySet().stream()
+                .filter(id -> hasMixedReleases && random.nextInt(3) == 0)
+                .forEach(cluster.legacyIds::add);
+        cluster.startAll().awaitFastSuspicion();
+        cluster.commitListener = () -> {
+            if (random.nextInt(4) == 0) {
+                checkReadBarrier(chooseReplica());
+            }
+        };
+    }
+
+    private void injectShortFault(SimulatedLogMember replica) {
+        long durationMs = random.nextInt(8, 120);
+        if (random.nextBoolean()) {
+            cluster.pauseReplica(replica, durationMs);
+            return;
+        }
+        // Each direction of each link fails at its own time, so the survivors have different logs and acknowledgements.
+        for (String otherId : cluster.replicas.keySet()) {
+            cluster.world.schedule(
+                    random.nextLong(20 * SimulatedLogCluster.MILLISECOND_NS),
+                    () -> cluster.world.block(replica.id, otherId));
+            cluster.world.schedule(
+                    random.nextLong(20 * SimulatedLogCluster.MILLISECOND_NS),
+                    () -> cluster.world.block(otherId, replica.id));
+        }
+        cluster.world.schedule((20 + durationMs) * SimulatedLogCluster.MILLISECOND_NS, cluster.world::heal);
     }
 
     private SimulatedLogMember chooseReplica() {

@@ -3,12 +3,15 @@ package io.interlock.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.consensus.ReplicatedLogs;
+import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -33,6 +36,12 @@ final class SimulatedLogCluster {
     long installDurationNs = 5 * MILLISECOND_NS;
     /** The number of entries appended every 5 ms. */
     int loadBatchSize = 1;
+
+    /** The replicas that start with the wire format of release 4.0.0. */
+    final Set<String> legacyIds = new HashSet<>();
+
+    /** Called when any replica has applied an entry that none had applied before. */
+    Runnable commitListener = () -> {};
 
     Predicate<String> isExpectedFailure = message -> false;
 
@@ -85,6 +94,18 @@ final class SimulatedLogCluster {
 
     void crashAll() {
         replicas.keySet().forEach(this::crashReplica);
+    }
+
+    /** Waits until the open sessions have been observed for long enough to get the shortest timeout. */
+    SimulatedLogCluster awaitFastSuspicion() {
+        world.runFor((Ticks.GAP_OBSERVATION_FAST_TICKS + 1) * Ticks.computeFastPeriodNs(leaderTimeoutMs));
+        return this;
+    }
+
+    /** Pauses {@code replica}, as a collector or a host without a free core does. */
+    void pauseReplica(SimulatedLogMember replica, long durationMs) {
+        replica.process.pause();
+        world.schedule(durationMs * MILLISECOND_NS, replica.process::resume);
     }
 
     void isolateReplica(String id) {

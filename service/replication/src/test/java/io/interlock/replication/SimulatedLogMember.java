@@ -3,6 +3,7 @@ package io.interlock.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.consensus.ReplicatedLogs;
+import io.interlock.replication.peer.LegacyNetwork;
 import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
@@ -55,7 +56,7 @@ final class SimulatedLogMember implements LogListener {
                         this::executeInApplication,
                         diskExecutor,
                         task -> diskExecutor.execute(isBackgroundHung ? () -> {} : task),
-                        network,
+                        cluster.legacyIds.contains(id) ? new LegacyNetwork(network) : network,
                         disk,
                         cluster.world.createRandom()));
         log.start(this);
@@ -94,7 +95,11 @@ final class SimulatedLogMember implements LogListener {
         assertThat(isInstalling).isFalse();
         lastPayload = payload;
         stateHash = 31 * stateHash + index + Arrays.hashCode(payload);
+        boolean isFirstCommit = entryCount == cluster.history.getEntryCount();
         cluster.history.checkCommit(entryCount++, term, payload, stateHash);
+        if (isFirstCommit) {
+            cluster.commitListener.run();
+        }
     }
 
     @Override

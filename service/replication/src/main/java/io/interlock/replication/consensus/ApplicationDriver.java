@@ -138,6 +138,11 @@ final class ApplicationDriver {
         });
     }
 
+    /** Reports that every entry before the first one of {@code term}, which this replica leads, has been delivered. */
+    void deliverCompleteLog(int term) {
+        enqueueStep(() -> announceLeadership(term));
+    }
+
     void deliverMessage(String senderId, ChunkedPayload payload) {
         backlogBytes.addAndGet(payload.getSizeBytes());
         loop.execute(() -> {
@@ -194,9 +199,13 @@ final class ApplicationDriver {
         bytesSinceSnapshot += entry.estimateBytes();
         isSnapshotDue |= committed.isSnapshotDue() || listener.isSnapshotRequested() || hasSnapshotIntervalEnded();
         takeSnapshotIfDue();
-        if (entry.term() == unannouncedLeaderTerm) {
+        announceLeadership(entry.term());
+    }
+
+    private void announceLeadership(int term) {
+        if (term == unannouncedLeaderTerm) {
             unannouncedLeaderTerm = 0;
-            listener.onLeaderReady(entry.term());
+            listener.onLeaderReady(term);
         }
     }
 

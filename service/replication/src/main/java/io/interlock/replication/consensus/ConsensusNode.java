@@ -16,12 +16,14 @@ import io.interlock.replication.peer.ConsensusMessage;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
 import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.PayloadKind;
 import io.interlock.replication.peer.Peer;
@@ -66,14 +68,16 @@ final class ConsensusNode implements PeerListener {
     private final PeerNetwork network;
     private final Quorums quorums;
     private final Elections elections;
+    private final FollowerCommit followerCommit;
     private final ReadIndexes readIndexes;
+    private final BooleanSupplier isWarmingUp;
     private final SnapshotTransfers snapshots;
     private final ApplicationDriver application;
     private final StatusReporter statusReporter;
 
     private final WriteWatchdog backgroundWrites = new WriteWatchdog();
     private final Consumer<Throwable> storageFailureHandler;
-    private Cancellable ticker = () -> {};
+    private List<Cancellable> tickers = List.of();
     private @Nullable Leadership leadership;
     private int announcedTerm;
     private @Nullable MemberId announcedLeader;
@@ -91,6 +95,7 @@ final class ConsensusNode implements PeerListener {
             BooleanSupplier isLeaderTimeoutExtended) {
         this.loop = environment.consensusLoop();
         this.failures = failures;
+        this.isWarmingUp = isLeaderTimeoutExtended;
         this.bootNonce = environment.random().nextLong();
         Executor backgroundExecutor = backgroundWrites.wrapExecutor(
                 environment.backgroundExecutor(), "an access to a snapshot or spare segment");
@@ -118,7 +123,11 @@ final class ConsensusNode implements PeerListener {
                 environment.random(),
                 isLeaderTimeoutExtended,
                 Ticks.computeDiscoveryTicks(settings.leaderTimeoutMs()));
-        readIndexes = new ReadIndexes(raft, network);
+        followerCommit = new FollowerCommit(raft, durableLog, quorums);
+        readIndexes = new ReadIndexes(
+                raft,
+                network,
+                () -> Objects.requireNonNull(leadership).getShipper().getHighestSentIndex());
         snapshots = new SnapshotTransfers(
                 storage.snapshotStore(),
                 storage.logWriter(),
@@ -131,14 +140,18 @@ final class ConsensusNode implements PeerListener {
         status = statusReporter.createStatus(null);
     }
 
-    void start(Snapshot snapshot, long tickPeriodNs) {
+    void start(Snapshot snapshot, int leaderTimeoutMs) {
         application.deliverSnapshot(snapshot);
         network.start();
-        ticker = loop.schedulePeriodically(tickPeriodNs, () -> handleEvent(this::onTick));
+        tickers = List.of(
+                loop.schedulePeriodically(Ticks.computePeriodNs(leaderTimeoutMs), () -> handleEvent(this::onTick)),
+                loop.schedulePeriodically(
+                        Ticks.computeFastPeriodNs(leaderTimeoutMs),
+                        () -> failures.runGuarded(FAILURE_CONTEXT, this::onFastTick)));
     }
 
     void stop() {
-        ticker.cancel();
+        tickers.forEach(Cancellable::cancel);
         network.stop();
     }
 
@@ -205,6 +218,7 @@ final class ConsensusNode implements PeerListener {
     /** The kernel closes the connections of a killed process at once, which saves the whole leader timeout. */
     @Override
     public void onPeerClose(Peer peer) {
+        followerCommit.onPeerClose(peer);
         if (peer.getMemberId().equals(raft.getLeader())) {
             handleEvent(() -> elections.onLeaderLost("its connection closed"));
         }
@@ -253,10 +267,14 @@ final class ConsensusNode implements PeerListener {
         switch (message) {
             case PeerState state -> onPeerState(peer, state);
             case Append append -> onAppend(peer, append);
-            case AppendAccepted accepted -> withShipper(shipper -> shipper.onAccepted(peer, accepted));
+            case AppendAccepted accepted -> {
+                withShipper(shipper -> shipper.onAccepted(peer, accepted));
+                followerCommit.onAccepted(peer, accepted);
+            }
             case AppendRejected rejected -> withShipper(shipper -> shipper.onRejected(peer, rejected));
             case RequestVote request -> elections.onVoteRequest(peer, request);
             case Vote vote -> elections.onVote(peer, vote);
+            case EarlyVote vote -> elections.onEarlyVote(peer, vote);
             case StartElection request -> elections.onStartElection(peer, request);
             case ReadIndexRequest request -> readIndexes.answerRequest(request.requestId(), peer::sendMessage);
             case ReadIndexResponse response -> readIndexes.onResponse(response);
@@ -294,6 +312,9 @@ final class ConsensusNode implements PeerListener {
         }
         if (!isOverloaded) {
             durableLog.runWhenDurable(() -> leader.sendMessage(response));
+            if (response instanceof AppendAccepted accepted && leader.getState().supportsFastTakeover()) {
+                followerCommit.recordMatch(accepted.term(), accepted.lastIndex());
+            }
         }
     }
 
@@ -326,6 +347,21 @@ final class ConsensusNode implements PeerListener {
         }
     }
 
+    /** Most fast ticks change nothing, and so need no flush. */
+    private void onFastTick() {
+        boolean hasSilentPeer = network.onFastTick(isWarmingUp.getAsBoolean());
+        if (hasSilentPeer || (leadership != null && !leadership.hearsQuorum())) {
+            handleEvent(() -> {
+                MemberId leader = raft.getLeader();
+                Peer leaderPeer = leader == null ? null : network.findMember(leader);
+                if (leaderPeer != null && leaderPeer.isSilent()) {
+                    elections.onLeaderLost("its keepalives have stopped");
+                }
+                updateQuorumContact();
+            });
+        }
+    }
+
     private void updateQuorumContact() {
         if (leadership != null && leadership.updateQuorumContact()) {
             broadcastPeerState();
@@ -339,7 +375,7 @@ final class ConsensusNode implements PeerListener {
 
     private PeerState createPeerState() {
         return new PeerState(
-                raft.getTerm(),
+                elections.getAnnouncedTerm(),
                 raft.isLeader(),
                 leadership == null ? raft.getLeader() != null : leadership.hearsQuorum(),
                 quorums.isSelfSuspect(),
@@ -349,7 +385,8 @@ final class ConsensusNode implements PeerListener {
                         raft.getLog().getTermAt(raft.getCommitIndex()),
                         raft.getLog().getLastPosition(),
                         raft.getMinCandidatePosition(),
-                        raft.hasBeenVoter()));
+                        raft.hasBeenVoter()),
+                new TakeoverState(isWarmingUp.getAsBoolean(), elections.getRecentJoinTicks()));
     }
 
     private void updateLeadership() {
@@ -363,6 +400,9 @@ final class ConsensusNode implements PeerListener {
 
         status = statusReporter.createStatus(leadership);
         application.deliverLeaderChange(announcedTerm, status.leaderId(), raft.isLeader());
+        if (raft.isLeader()) {
+            startEarly();
+        }
         readIndexes.onLeaderChange();
         if (endedLeadership != null) {
             endedLeadership.onEnd();
@@ -372,13 +412,29 @@ final class ConsensusNode implements PeerListener {
         }
     }
 
+    /** If only the internal first entry of this term is uncommitted, the application need not wait for its commit. */
+    private void startEarly() {
+        followerCommit.advanceCommitIndex();
+        if (!quorums.isSelfSuspect() && raft.getCommitIndex() == raft.getLog().getLastIndex() - 1) {
+            deliverCommittedEntries();
+            application.deliverCompleteLog(announcedTerm);
+        }
+    }
+
     private void flush() {
         isFlushScheduled = false;
         if (leadership != null) {
             readIndexes.answerDeferredRequests();
             leadership.flush();
+            readIndexes.answerConfirmedRequests();
+            followerCommit.recordMatch(raft.getTerm(), raft.getLog().getLastIndex());
         }
+        followerCommit.flush();
         durableLog.startWrite();
+        deliverCommittedEntries();
+    }
+
+    private void deliverCommittedEntries() {
         List<CommittedEntry> entries = raft.drainCommittedEntries();
         if (!entries.isEmpty()) {
             application.deliverEntries(entries);

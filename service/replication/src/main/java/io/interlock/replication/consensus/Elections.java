@@ -1,17 +1,22 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,9 +24,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects the loss of the leader and runs campaigns. Every eligible replica starts a pre-vote as soon as it loses the
- * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id, so that the usual election
- * takes two round trips and one sync on each side. A replica that has recently joined a running cluster starts later,
- * because its code is not compiled yet.
+ * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id. A replica that has joined a
+ * running cluster later than another starts later, because its code is not compiled yet.
+ *
+ * <p>An election takes at most two round trips. The pre-vote request of an outranked replica counts as its grant, which
+ * saves half of one. Among three voters, that replica also votes without being asked, which saves another half.
  */
 final class Elections {
     private static final Logger LOGGER = LoggerFactory.getLogger(Elections.class);
@@ -33,10 +40,20 @@ final class Elections {
     private final RandomGenerator random;
     private final BooleanSupplier isLeaderTimeoutExtended;
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
+    private final Set<Peer> refusingVoters = new LinkedHashSet<>();
+
+    /** The latest pre-vote request of each peer since the last contact with a leader. */
+    private final Map<Peer, RequestVote> preVoteByPeer = new LinkedHashMap<>();
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
 
     private @Nullable Candidate supportedCandidate;
+
+    /** The sender of the latest request for a real vote. */
+    private @Nullable Candidate lastCandidate;
+
+    private int lostLeaderTerm;
+    private @Nullable EarlyVote unsentEarlyVote;
     private boolean isLeaderImpaired;
     private long silentLeaderTicks;
     private long leaderlessTicks;
@@ -105,7 +122,18 @@ final class Elections {
         isLeaderImpaired = isImpaired;
     }
 
+    int getRecentJoinTicks() {
+        return recentJoinTicks;
+    }
+
+    /** Returns the term for heartbeats. One that overtook an early vote would make its candidate a follower in that term. */
+    int getAnnouncedTerm() {
+        int term = raft.getTerm();
+        return unsentEarlyVote != null && unsentEarlyVote.term() == term && raft.getLeader() == null ? term - 1 : term;
+    }
+
     void onLeaderContact() {
+        preVoteByPeer.clear();
         isLeaderImpaired = false;
         campaign = null;
         silentLeaderTicks = 0;
@@ -117,9 +145,31 @@ final class Elections {
     void onLeaderLost(String reason) {
         MemberId leader = raft.getLeader();
         raft.becomeFollower(raft.getTerm());
-        candidacyDelayTicks = Math.ceilDiv(Ticks.RECENT_JOIN_DELAY * recentJoinTicks, Ticks.RECENT_JOIN_PERIOD);
+        lostLeaderTerm = raft.getTerm();
+        candidacyDelayTicks = computeCandidacyDelayTicks(leader);
+        // These count as no grants, because their senders may support another candidate by now.
+        Map<Peer, RequestVote> earlierRequests = new LinkedHashMap<>(preVoteByPeer);
+        preVoteByPeer.clear();
         requestPreVotes();
+        // This replica refused them only because it still had a leader.
+        earlierRequests.forEach((peer, request) -> {
+            if (!isOutranked(new Candidate(peer.getMemberId(), request))) {
+                onVoteRequest(peer, request);
+            }
+        });
         LOGGER.info("{} lost the leader {}: {}", raft.getSelf(), leader, reason);
+    }
+
+    /** The delay is relative to the survivor that has run longest, so that one of them has none. */
+    private int computeCandidacyDelayTicks(@Nullable MemberId lostLeader) {
+        int minJoinTicks = recentJoinTicks;
+        for (Peer voter : quorums.listConnectedVoters()) {
+            TakeoverState takeover = voter.getState().takeover();
+            if (!voter.getMemberId().equals(lostLeader) && voter.hasRecentInput()) {
+                minJoinTicks = Math.min(minJoinTicks, takeover == null ? 0 : takeover.recentJoinTicks());
+            }
+        }
+        return Math.ceilDiv(Ticks.RECENT_JOIN_DELAY * (recentJoinTicks - minJoinTicks), Ticks.RECENT_JOIN_PERIOD);
     }
 
     /** Another replica has started an election, or has won one. */
@@ -131,12 +181,22 @@ final class Elections {
 
     void onVoteRequest(Peer candidate, RequestVote request) {
         Candidate requester = new Candidate(candidate.getMemberId(), request);
+        int previousTerm = raft.getTerm();
+        if (request.kind() == VoteKind.PRE_VOTE) {
+            recordPreVoteRequest(candidate, request);
+        } else {
+            lastCandidate = requester;
+            if (request.term() > previousTerm && raft.getMembership().contains(candidate.getMemberId())) {
+                // The candidate's heartbeats end this term anyway, so a refusal for a leader that has resumed gains
+                // nothing.
+                raft.becomeFollower(request.term());
+            }
+        }
         if (request.kind() == VoteKind.PRE_VOTE && isOutranked(requester)) {
             // The candidate has lost the leader too, so it will now grant a pre-vote that it may have refused before.
             requestPreVotes();
             return;
         }
-        int previousTerm = raft.getTerm();
         Vote vote = raft.handleVoteRequest(candidate.getMemberId(), request);
         if (vote.isGranted() && !raft.isCandidate()) {
             campaign = null;
@@ -152,19 +212,95 @@ final class Elections {
         }
         if (vote.isPreVote()) {
             candidate.sendMessage(vote);
+            if (vote.isGranted() && canVoteEarly(candidate, request)) {
+                voteEarly(candidate, request);
+            }
         } else {
             durableLog.runWhenDurable(() -> candidate.sendMessage(vote));
         }
     }
 
-    void onVote(Peer voter, Vote vote) {
+    private void recordPreVoteRequest(Peer candidate, RequestVote request) {
+        preVoteByPeer.keySet().removeIf(peer -> !peer.isOpen());
+        preVoteByPeer.put(candidate, request);
+        if (lastCandidate != null
+                && lastCandidate.member().equals(candidate.getMemberId())
+                && lastCandidate.request().term() == raft.getTerm()
+                && request.term() > raft.getTerm()
+                && raft.getLeader() == null
+                && !raft.isCandidate()) {
+            // The election for which this replica backs off has failed.
+            lastCandidate = null;
+            backoffTicks = 0;
+            requestPreVotes();
+        }
+    }
+
+    /** This replica and the candidate are a majority that has lost the leader. More voters could split their votes. */
+    private boolean canVoteEarly(Peer candidate, RequestVote request) {
+        return raft.getMembership().voters().size() == 3
+                && raft.getMembershipIndex() <= raft.getCommitIndex()
+                && raft.isVoter()
+                && raft.getTerm() == lostLeaderTerm
+                && request.term() == lostLeaderTerm + 1
+                && leaderlessTicks < Ticks.ELECTION_TIMEOUT
+                && candidate.getState().supportsFastTakeover()
+                && quorums.isTrustedMajority(candidate::equals);
+    }
+
+    private void voteEarly(Peer candidate, RequestVote preVote) {
+        RequestVote request = new RequestVote(VoteKind.VOTE, preVote.term(), preVote.lastIndex(), preVote.lastTerm());
+        if (raft.handleVoteRequest(candidate.getMemberId(), request).isGranted()) {
+            EarlyVote vote = new EarlyVote(request.term(), raft.getMinCandidatePosition());
+            unsentEarlyVote = vote;
+            durableLog.runWhenDurable(() -> {
+                unsentEarlyVote = null;
+                candidate.sendMessage(vote);
+            });
+        }
+    }
+
+    /** The voter has left this term, so the candidacy starts even if this replica hears its leader again. */
+    void onEarlyVote(Peer voter, EarlyVote vote) {
+        if (vote.term() == raft.getTerm() + 1 && raft.isVoter() && !raft.isLeader()) {
+            startCandidacy(VoteKind.VOTE);
+        }
         RequestVote request = campaign;
         if (request != null
-                && vote.isGranted()
-                && vote.term() == request.term()
-                && vote.isPreVote() == (request.kind() == VoteKind.PRE_VOTE)) {
+                && request.kind() != VoteKind.PRE_VOTE
+                && request.term() == vote.term()
+                && !vote.minCandidatePosition().isAfter(request.getLastPosition())) {
+            grantingVoters.add(voter);
+            // This replica's own vote must be durable before it leads.
+            durableLog.runWhenDurable(() -> advanceCampaign(request));
+        }
+    }
+
+    void onVote(Peer voter, Vote vote) {
+        RequestVote request = campaign;
+        if (request == null
+                || vote.term() != request.term()
+                || vote.isPreVote() != (request.kind() == VoteKind.PRE_VOTE)) {
+            return;
+        }
+        if (vote.isGranted()) {
             grantingVoters.add(voter);
             advanceCampaign(request);
+        } else if (!vote.isPreVote()) {
+            refusingVoters.add(voter);
+            abandonLostElection(request);
+        }
+    }
+
+    /**
+     * A candidate loses without a rival if its voters have meanwhile accepted entries from a leader that resumed. Its next
+     * pre-vote request tells them to campaign without their backoff.
+     */
+    private void abandonLostElection(RequestVote request) {
+        boolean hasRival = lastCandidate != null && lastCandidate.request().term() >= request.term();
+        if (!hasRival && !quorums.isQuorum(peer -> peer.hasRecentInput() && !refusingVoters.contains(peer))) {
+            backoffTicks = 0;
+            requestPreVotes();
         }
     }
 
@@ -233,6 +369,7 @@ final class Elections {
         RequestVote request = raft.startVote(kind);
         campaign = request;
         grantingVoters.clear();
+        refusingVoters.clear();
         startBackoff(kind);
         durableLog.runWhenDurable(() -> sendRequest(request));
     }
@@ -243,7 +380,7 @@ final class Elections {
     }
 
     private void advanceCampaign(RequestVote request) {
-        if (!request.equals(campaign) || !quorums.isQuorum(grantingVoters::contains)) {
+        if (!request.equals(campaign) || !(quorums.isQuorum(grantingVoters::contains) || outranksAllVoters(request))) {
             return;
         }
         if (request.kind() == VoteKind.PRE_VOTE) {
@@ -254,6 +391,24 @@ final class Elections {
             raft.countVotes(grantingVoters.stream().map(Peer::getMemberId).toList());
             campaign = null;
         }
+    }
+
+    /** Returns whether every voter that can campaign, and a majority, has lost the leader and would grant {@code request}. */
+    private boolean outranksAllVoters(RequestVote request) {
+        if (request.kind() != VoteKind.PRE_VOTE || leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
+            return false;
+        }
+        Candidate self = new Candidate(raft.getSelf(), request);
+        Predicate<Peer> wouldGrant = voter -> {
+            RequestVote other = preVoteByPeer.get(voter);
+            return grantingVoters.contains(voter)
+                    || (other != null && self.hasPriorityOver(new Candidate(voter.getMemberId(), other)));
+        };
+        return quorums.isTrustedMajority(wouldGrant)
+                && quorums.listConnectedVoters().stream()
+                        .filter(voter ->
+                                voter.hasRecentInput() && !voter.getState().isLeader())
+                        .allMatch(wouldGrant);
     }
 
     /** Gives an election time to finish. The time doubles with each failed one, which adapts to slow disks. */

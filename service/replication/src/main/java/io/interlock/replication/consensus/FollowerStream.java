@@ -62,6 +62,10 @@ final class FollowerStream {
         return peer;
     }
 
+    long getSentIndex() {
+        return sentIndex;
+    }
+
     long getAcceptedIndex() {
         return acceptedIndex;
     }

@@ -68,7 +68,7 @@ final class Leadership {
     /** Returns whether {@link #hearsQuorum} has changed. */
     boolean updateQuorumContact() {
         boolean heardQuorum = hearsQuorum;
-        hearsQuorum = quorums.isQuorum(peer -> peer.hasHeartbeatWithin(Ticks.LEADER_RECEIVE_TIMEOUT));
+        hearsQuorum = quorums.isQuorum(Peer::hasRecentInput);
         return hearsQuorum != heardQuorum;
     }
 

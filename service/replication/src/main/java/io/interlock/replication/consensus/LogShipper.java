@@ -9,12 +9,10 @@ import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 
 /** Replicates the log of one leadership term to all members, and advances its commit index. */
 final class LogShipper {
@@ -26,6 +24,7 @@ final class LogShipper {
     private final Map<MemberId, CommitLag> commitLags = new HashMap<>();
     private long queuedIndex;
     private long durableIndex;
+    private long highestSentIndex;
 
     LogShipper(RaftCore raft, GroupCommitLog durableLog, PeerNetwork network, Quorums quorums) {
         this.raft = raft;
@@ -52,6 +51,11 @@ final class LogShipper {
                                 && peer.isResponsive()
                                 && !peer.getState().isSuspect()))
                 && (lag == null || lag.getLagTicks() < Ticks.TRANSFER_TIMEOUT);
+    }
+
+    /** Returns the highest index that a follower can have received in this term, and so can have committed by itself. */
+    long getHighestSentIndex() {
+        return highestSentIndex;
     }
 
     void onTick(SnapshotTransfers snapshots) {
@@ -96,7 +100,10 @@ final class LogShipper {
         }
         updateStreams();
         advanceCommitIndex();
-        streams.values().forEach(FollowerStream::sendPending);
+        for (FollowerStream stream : streams.values()) {
+            stream.sendPending();
+            highestSentIndex = Math.max(highestSentIndex, stream.getSentIndex());
+        }
     }
 
     /** Reports no match index above that of a majority: MicroRaft would commit on half of an even number of voters. */
@@ -106,7 +113,7 @@ final class LogShipper {
         }
         List<MemberId> voters = raft.getMembership().voters();
         long majorityIndex =
-                findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex);
+                Quorums.findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex);
         for (MemberId voter : voters) {
             raft.setMatchIndex(voter, Math.min(computeCountedIndex(voter), majorityIndex));
         }
@@ -121,20 +128,12 @@ final class LogShipper {
         long index = getAcceptedIndex(voter);
         if (index > 0 && isSuspect(voter)) {
             List<MemberId> voters = raft.getMembership().voters();
-            index = Math.min(index, findSharedIndex(voters, quorums.getRecoverySize(), this::getAcceptedIndex));
+            index = Math.min(index, Quorums.findSharedIndex(voters, quorums.getRecoverySize(), this::getAcceptedIndex));
             for (MemberId witness : quorums.listWitnesses()) {
                 index = Math.min(index, getAcceptedIndex(witness));
             }
         }
         return index < raft.getMembershipIndex() ? 0 : index;
-    }
-
-    /** Returns the highest index that {@code voterCount} of {@code voters} have reached. */
-    private static long findSharedIndex(List<MemberId> voters, int voterCount, ToLongFunction<MemberId> indexGetter) {
-        long[] indexes = new long[voters.size()];
-        Arrays.setAll(indexes, i -> indexGetter.applyAsLong(voters.get(i)));
-        Arrays.sort(indexes);
-        return indexes[indexes.length - voterCount];
     }
 
     private boolean isSuspect(MemberId voter) {

@@ -8,8 +8,10 @@ import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides whose votes and acknowledgements count. A restarted replica is suspect, because its disk may have been rolled
@@ -87,6 +89,26 @@ final class Quorums {
         int trustedCount = (isSelfSuspect ? 0 : 1)
                 + countOtherVoters(peer -> !peer.getState().isSuspect() && isIncluded.test(peer));
         return trustedCount >= computeMajoritySize(raft.getMembership().voters().size());
+    }
+
+    /** Returns the highest index that a majority without a suspect replica has reached, or 0. This replica must be a voter. */
+    long findTrustedMajorityIndex(long ownIndex, ToLongFunction<Peer> indexGetter) {
+        List<MemberId> voters = raft.getMembership().voters();
+        return findSharedIndex(voters, computeMajoritySize(voters.size()), voter -> {
+            if (voter.equals(raft.getSelf())) {
+                return isSelfSuspect ? 0 : ownIndex;
+            }
+            Peer peer = network.findMember(voter);
+            return peer == null || peer.getState().isSuspect() ? 0 : indexGetter.applyAsLong(peer);
+        });
+    }
+
+    /** Returns the highest index that {@code voterCount} of {@code voters} have reached. */
+    static long findSharedIndex(List<MemberId> voters, int voterCount, ToLongFunction<MemberId> indexGetter) {
+        long[] indexes = new long[voters.size()];
+        Arrays.setAll(indexes, i -> indexGetter.applyAsLong(voters.get(i)));
+        Arrays.sort(indexes);
+        return indexes[indexes.length - voterCount];
     }
 
     List<Peer> listConnectedVoters() {

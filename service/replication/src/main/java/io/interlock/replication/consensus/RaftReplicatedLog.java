@@ -9,7 +9,6 @@ import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
-import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.storage.OpenStorage;
 import io.interlock.replication.storage.SnapshotStore;
 import io.interlock.replication.storage.Storage;
@@ -158,7 +157,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             ConsensusNode newNode = new ConsensusNode(
                     settings, environment, stored, opened, newListener, failures, () -> isLeaderTimeoutExtended);
             node = newNode;
-            newNode.start(stored.getSnapshot(), Ticks.computePeriodNs(settings.leaderTimeoutMs()));
+            newNode.start(stored.getSnapshot(), settings.leaderTimeoutMs());
         });
     }
 

@@ -8,31 +8,45 @@ import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
-/** Obtains a commit index that a quorum confirmed after the request, from this replica or from its leader. */
+/**
+ * Obtains a commit index that a quorum confirmed after the request, from this replica or from its leader. Through
+ * {@link FollowerCommit}, a follower may already have answered for any entry that the leader has sent. The leader
+ * therefore responds only when it has committed every entry that it had sent before the request.
+ */
 final class ReadIndexes {
     private static final int MAX_PENDING_REQUESTS = 10_000;
 
     private record Request(
             long deadlineTick, LongConsumer indexHandler, Consumer<ReplicationException> failureHandler) {}
 
+    private record ConfirmedRead(long minIndex, Runnable response) {}
+
     private final RaftCore raft;
+    private final LongSupplier highestSentIndex;
     private final PeerNetwork network;
     private final NavigableMap<Long, Request> requests = new TreeMap<>();
 
     /** Requests that reached a new leader before its first commit, when its commit index may still be too low. */
     private final List<Runnable> deferredAnswers = new ArrayList<>();
 
+    /** Requests that a quorum has confirmed, and that wait for a commit. */
+    private final Deque<ConfirmedRead> confirmedReads = new ArrayDeque<>();
+
     private long nextRequestId;
     private long tickCount;
 
-    ReadIndexes(RaftCore raft, PeerNetwork network) {
+    ReadIndexes(RaftCore raft, PeerNetwork network, LongSupplier highestSentIndex) {
+        this.highestSentIndex = highestSentIndex;
         this.raft = raft;
         this.network = network;
     }
@@ -61,8 +75,13 @@ final class ReadIndexes {
             return;
         }
         if (raft.hasCommittedInTerm()) {
-            var unused = raft.requestReadIndex()
-                    .thenAccept(index -> responder.accept(new ReadIndexResponse(requestId, index)));
+            long minIndex = highestSentIndex.getAsLong();
+            var unused = raft.requestReadIndex().thenAccept(index -> {
+                if (confirmedReads.size() < MAX_PENDING_REQUESTS) {
+                    ReadIndexResponse response = new ReadIndexResponse(requestId, Math.max(index, minIndex));
+                    confirmedReads.add(new ConfirmedRead(minIndex, () -> responder.accept(response)));
+                }
+            });
         } else if (deferredAnswers.size() < MAX_PENDING_REQUESTS) {
             deferredAnswers.add(() -> answerRequest(requestId, responder));
         }
@@ -72,6 +91,12 @@ final class ReadIndexes {
         if (!deferredAnswers.isEmpty() && raft.hasCommittedInTerm()) {
             deferredAnswers.forEach(Runnable::run);
             deferredAnswers.clear();
+        }
+    }
+
+    void answerConfirmedRequests() {
+        while (!confirmedReads.isEmpty() && confirmedReads.getFirst().minIndex() <= raft.getCommitIndex()) {
+            confirmedReads.removeFirst().response().run();
         }
     }
 
@@ -87,6 +112,7 @@ final class ReadIndexes {
     }
 
     void onLeaderChange() {
+        confirmedReads.clear();
         deferredAnswers.clear();
         failRequests(Long.MAX_VALUE, "the leader changed");
     }

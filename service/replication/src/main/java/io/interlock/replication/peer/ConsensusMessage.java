@@ -3,6 +3,7 @@ package io.interlock.replication.peer;
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A consensus message. Its sender is the authenticated peer of the connection, never a field. */
 public sealed interface ConsensusMessage {
@@ -10,6 +11,7 @@ public sealed interface ConsensusMessage {
      * The heartbeat between any two replicas. It never waits for the disk.
      *
      * @param hasLeader whether the sender hears from the leader of {@code term}, or is that leader and hears a quorum
+     * @param takeover null if the sender runs release 4.0.0
      */
     record PeerState(
             int term,
@@ -18,11 +20,27 @@ public sealed interface ConsensusMessage {
             boolean isSuspect,
             boolean isReady,
             long commitIndex,
-            LogSummary log)
+            LogSummary log,
+            @Nullable TakeoverState takeover)
             implements ConsensusMessage {
         /** What is assumed of a peer until its first heartbeat. */
         public static final PeerState UNKNOWN = new PeerState(
-                0, false, false, true, false, 0, new LogSummary(0, LogPosition.ORIGIN, LogPosition.ORIGIN, false));
+                0,
+                false,
+                false,
+                true,
+                false,
+                0,
+                new LogSummary(0, LogPosition.ORIGIN, LogPosition.ORIGIN, false),
+                null);
+
+        /**
+         * Returns whether the sender accepts keepalives and {@link EarlyVote}, and as leader delays each read until it has
+         * committed what its followers may have committed before it.
+         */
+        public boolean supportsFastTakeover() {
+            return takeover != null;
+        }
 
         /** Returns whether the sender has entries that a candidate whose log ends at {@code lastPosition} must not lack. */
         public boolean isAheadOf(LogPosition lastPosition) {
@@ -44,6 +62,14 @@ public sealed interface ConsensusMessage {
      */
     record LogSummary(
             int commitTerm, LogPosition lastPosition, LogPosition minCandidatePosition, boolean hasBeenVoter) {}
+
+    /**
+     * What other replicas need in order to suspect the sender early, and to choose a successor.
+     *
+     * @param isWarmingUp whether the sender neither sends nor expects keepalives
+     * @param recentJoinTicks what remains of the sender's {@link Ticks#RECENT_JOIN_PERIOD}
+     */
+    record TakeoverState(boolean isWarmingUp, int recentJoinTicks) {}
 
     /** Raft's AppendEntries. {@code readRound} identifies the read barriers that a response confirms. */
     record Append(int term, long previousIndex, int previousTerm, long commitIndex, long readRound, List<Entry> entries)
@@ -69,7 +95,7 @@ public sealed interface ConsensusMessage {
         }
     }
 
-    /** The sender's log is durable, and equals the leader's, up to {@code lastIndex}. */
+    /** The sender's log is durable, and equals that of the leader of {@code term}, up to {@code lastIndex}. */
     record AppendAccepted(int term, long lastIndex, long readRound) implements ConsensusMessage {}
 
     /** The sender's log cannot match the leader's after {@code hintIndex}, where it has {@code hintTerm}. */
@@ -92,6 +118,12 @@ public sealed interface ConsensusMessage {
 
     /** The response to {@link RequestVote}. */
     record Vote(boolean isPreVote, int term, boolean isGranted) implements ConsensusMessage {}
+
+    /**
+     * A durable vote in {@code term} that answers a pre-vote request. The candidate's log may have changed since that
+     * request, so the candidate itself checks that its log is not behind {@code minCandidatePosition}.
+     */
+    record EarlyVote(int term, LogPosition minCandidatePosition) implements ConsensusMessage {}
 
     /** The leader's request that the recipient take over: Raft's TimeoutNow. */
     record StartElection(int term) implements ConsensusMessage {}

@@ -7,12 +7,14 @@ import io.interlock.replication.model.Entry;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
 import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 
@@ -27,6 +29,7 @@ final class ConsensusMessageCodec {
     private static final int START_ELECTION = 7;
     private static final int READ_INDEX_REQUEST = 8;
     private static final int READ_INDEX_RESPONSE = 9;
+    private static final int EARLY_VOTE = 10;
 
     private ConsensusMessageCodec() {}
 
@@ -62,6 +65,8 @@ final class ConsensusMessageCodec {
                         .writeBoolean(vote.isPreVote())
                         .writeInt(vote.term())
                         .writeBoolean(vote.isGranted());
+            case EarlyVote vote ->
+                output.writeByte(EARLY_VOTE).writeInt(vote.term()).writePosition(vote.minCandidatePosition());
             case StartElection request -> output.writeByte(START_ELECTION).writeInt(request.term());
             case ReadIndexRequest request ->
                 output.writeByte(READ_INDEX_REQUEST).writeLong(request.requestId());
@@ -84,13 +89,15 @@ final class ConsensusMessageCodec {
                         input.readBoolean(),
                         input.readIndex(),
                         new LogSummary(
-                                input.readInt(), input.readPosition(), input.readPosition(), input.readBoolean()));
+                                input.readInt(), input.readPosition(), input.readPosition(), input.readBoolean()),
+                        input.hasRemaining() ? new TakeoverState(input.readBoolean(), input.readInt()) : null);
             case APPEND -> readAppend(input);
             case APPEND_ACCEPTED -> new AppendAccepted(input.readInt(), input.readIndex(), input.readIndex());
             case APPEND_REJECTED -> new AppendRejected(input.readInt(), input.readIndex(), input.readInt());
             case REQUEST_VOTE ->
                 new RequestVote(input.readEnum(VoteKind.values()), input.readInt(), input.readIndex(), input.readInt());
             case VOTE -> new Vote(input.readBoolean(), input.readInt(), input.readBoolean());
+            case EARLY_VOTE -> new EarlyVote(input.readInt(), input.readPosition());
             case START_ELECTION -> new StartElection(input.readInt());
             case READ_INDEX_REQUEST -> new ReadIndexRequest(input.readLong());
             case READ_INDEX_RESPONSE -> new ReadIndexResponse(input.readLong(), input.readIndex());
@@ -107,10 +114,14 @@ final class ConsensusMessageCodec {
                 .writeBoolean(state.isReady())
                 .writeLong(state.commitIndex());
         LogSummary log = state.log();
-        return output.writeInt(log.commitTerm())
+        output.writeInt(log.commitTerm())
                 .writePosition(log.lastPosition())
                 .writePosition(log.minCandidatePosition())
                 .writeBoolean(log.hasBeenVoter());
+        TakeoverState takeover = state.takeover();
+        return takeover == null
+                ? output
+                : output.writeBoolean(takeover.isWarmingUp()).writeInt(takeover.recentJoinTicks());
     }
 
     private static Append readAppend(Decoder input) {

@@ -2,6 +2,7 @@ package io.interlock.replication.peer;
 
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ public final class Peer {
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
+    private final SilenceDetector silence = new SilenceDetector();
     /** The peer's own {@code peers} entry, which may name another host. */
     private final String configuredAddress;
 
@@ -114,6 +116,16 @@ public final class Peer {
         return silentTicks < tickCount;
     }
 
+    /** Returns whether the keepalives of the peer have stopped. False for a peer that sends none. */
+    public boolean isSilent() {
+        return silence.isSilent();
+    }
+
+    /** Returns whether the peer can be expected to answer within a round trip. */
+    public boolean hasRecentInput() {
+        return hasHeartbeatWithin(Ticks.LEADER_RECEIVE_TIMEOUT) && !isSilent();
+    }
+
     public boolean isOpen() {
         return hasChannel(PeerFrame.Channel.CONTROL);
     }
@@ -178,6 +190,21 @@ public final class Peer {
         silentTicks++;
         controlIdleTicks++;
         remainingCopyTicks--;
+    }
+
+    void recordInput() {
+        silence.onInput();
+    }
+
+    /** The pauses of a process that warms up say nothing about its later ones, so neither side observes them. */
+    void onFastTick(boolean isWarmingUp) {
+        TakeoverState takeover = state.takeover();
+        if (takeover == null || takeover.isWarmingUp() || isWarmingUp) {
+            silence.restartObservation();
+        } else {
+            silence.onFastTick();
+            sendControlFrame(new PeerFrame.Keepalive());
+        }
     }
 
     boolean hasJustStalled() {

@@ -46,9 +46,18 @@ final class PeerConnection implements ConnectionHandler {
         }
     }
 
+    /** A part of a frame counts too, because a large one takes longer than the timeout on a slow link. */
+    @Override
+    public void onReadable() {
+        if (peer != null) {
+            peer.recordInput();
+        }
+    }
+
     @Override
     public void onFrame(byte[] bytes) {
         idleTicks = 0;
+        onReadable();
         PeerFrame frame = PeerFrame.decodeFrame(bytes);
         if (frame instanceof PeerFrame.Hello
                 || channel != PeerFrame.Channel.CONTROL
@@ -60,6 +69,7 @@ final class PeerConnection implements ConnectionHandler {
     private void handleFrame(PeerFrame frame) {
         switch (frame) {
             case PeerFrame.Hello hello -> onHello(hello);
+            case PeerFrame.Keepalive ignored -> {}
             case PeerFrame.Copy copy -> {
                 if (requirePeer().acceptSequence(copy.sequence())) {
                     handleFrame(PeerFrame.decodeFrame(copy.frame()));

@@ -12,6 +12,7 @@ sealed interface PeerFrame {
     int CONSENSUS = 2;
     int CHUNK = 3;
     int COPY = 4;
+    int KEEPALIVE = 5;
 
     /** The purpose of a connection. Large payloads have their own, so that they never delay a heartbeat. */
     enum Channel {
@@ -38,6 +39,9 @@ sealed interface PeerFrame {
     /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
     record Copy(long sequence, byte[] frame) implements PeerFrame {}
 
+    /** Shows only that the sender runs. Release 4.0.0 closes the connection at this frame. */
+    record Keepalive() implements PeerFrame {}
+
     /** Carries a consensus message. */
     record Consensus(ConsensusMessage message) implements PeerFrame {}
 
@@ -58,6 +62,7 @@ sealed interface PeerFrame {
                         .writePosition(hello.lastPosition())
                         .writeString(hello.address())
                         .writeBoolean(hello.isActive());
+            case Keepalive ignored -> output.writeByte(KEEPALIVE);
             case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
             case Consensus consensus ->
                 ConsensusMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
@@ -77,6 +82,7 @@ sealed interface PeerFrame {
             case HELLO -> readHello(input);
             case CONSENSUS -> new Consensus(ConsensusMessageCodec.readMessage(input));
             case CHUNK -> new Chunk(input.readEnum(PayloadKind.values()), input.readInt(), input.readBytes());
+            case KEEPALIVE -> new Keepalive();
             case COPY -> new Copy(input.readIndex(), input.readBytes());
             default -> throw new CorruptDataException("unknown frame type " + type);
         };

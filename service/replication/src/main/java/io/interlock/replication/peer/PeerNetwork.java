@@ -139,6 +139,16 @@ public final class PeerNetwork {
         }
     }
 
+    /** Sends keepalives, and returns whether any peer is silent. */
+    public boolean onFastTick(boolean isWarmingUp) {
+        boolean hasSilentPeer = false;
+        for (Peer peer : peers.values()) {
+            peer.onFastTick(isWarmingUp);
+            hasSilentPeer |= peer.isSilent();
+        }
+        return hasSilentPeer;
+    }
+
     PeerFrame.Hello createHello(PeerFrame.Channel channel) {
         HardState state = hardState.get();
         return new PeerFrame.Hello(

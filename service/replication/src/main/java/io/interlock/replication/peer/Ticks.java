@@ -15,6 +15,18 @@ public final class Ticks {
 
     public static final int HEARTBEAT_INTERVAL = 2;
 
+    /** One {@code leaderTimeoutMs}, in the ticks of a second timer that sends keepalives and counts silence. */
+    public static final int MAX_SILENCE_FAST_TICKS = 25;
+
+    /** Five whole keepalive intervals. Keepalives flow in one direction, so this covers jitter and no round trip. */
+    public static final int MIN_SILENCE_FAST_TICKS = 6;
+
+    /** How long a gap between the keepalives of a peer raises the timeout for its silence. */
+    public static final int GAP_WINDOW_FAST_TICKS = 30_000;
+
+    /** How long a new session is observed before that timeout can fall below {@code leaderTimeoutMs}. */
+    public static final int GAP_OBSERVATION_FAST_TICKS = 1_000;
+
     /** How long a leader hears no quorum before it tells its followers, and stops sending entries. */
     public static final int LEADER_RECEIVE_TIMEOUT = 8;
 
@@ -66,6 +78,10 @@ public final class Ticks {
     /** Returns the ticks after a start within which every running, reachable replica has connected. */
     public static int computeDiscoveryTicks(int leaderTimeoutMs) {
         return RECONNECT_INTERVAL + Math.ceilDiv(HANDSHAKE_DURATION_MS * LEADER_TIMEOUT, leaderTimeoutMs);
+    }
+
+    public static long computeFastPeriodNs(int leaderTimeoutMs) {
+        return TimeUnit.MILLISECONDS.toNanos(leaderTimeoutMs) / MAX_SILENCE_FAST_TICKS;
     }
 
     public static long computePeriodNs(int leaderTimeoutMs) {

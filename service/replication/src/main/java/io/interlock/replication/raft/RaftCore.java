@@ -195,10 +195,12 @@ public final class RaftCore {
         if (getLeader() == null) {
             runtime.expireLeaderTimeout();
         }
+        // MicroRaft repeats a vote without comparing the logs, which an early vote did for an older request.
+        boolean isLogSufficient = !getMinCandidatePosition().isAfter(request.getLastPosition());
         RaftMessage response = runtime.exchangeMessage(node, RaftModels.toRaftMessage(sender, adaptToLearner(request)));
         return response instanceof PreVoteResponse preVote
                 ? new Vote(true, preVote.getTerm(), preVote.isGranted())
-                : new Vote(false, response.getTerm(), ((VoteResponse) response).isGranted());
+                : new Vote(false, response.getTerm(), isLogSufficient && ((VoteResponse) response).isGranted());
     }
 
     /** Starts a phase of an election, and returns the request for the other voters. */
@@ -240,6 +242,12 @@ public final class RaftCore {
 
     public void advanceCommitIndex() {
         node.tryAdvanceCommitIndex();
+    }
+
+    /** Commits the entries up to {@code index}, which another leader appended. This replica must not be a candidate. */
+    public void commitEntries(long index) {
+        node.state().commitIndex(index);
+        node.applyLogEntries();
     }
 
     /** Returns the commit index, once a quorum has confirmed this leadership through {@link #confirmReadRound}. */

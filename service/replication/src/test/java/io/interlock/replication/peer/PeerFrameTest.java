@@ -14,12 +14,14 @@ import io.interlock.replication.model.Operation;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
 import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import java.util.ArrayList;
@@ -103,7 +105,9 @@ class PeerFrameTest {
                                 term,
                                 new LogPosition(term, index + 1),
                                 new LogPosition(term - 1, index),
-                                random.nextBoolean())),
+                                random.nextBoolean()),
+                        random.nextBoolean() ? null : new TakeoverState(random.nextBoolean(), term)),
+                new EarlyVote(term, new LogPosition(term - 1, index)),
                 new Append(term, index, term - 1, index + 1, index + 2, entries),
                 new AppendAccepted(term, index, index + 1),
                 new AppendRejected(term, index, term - 1),
@@ -121,6 +125,7 @@ class PeerFrameTest {
                         new LogPosition(term, index),
                         "host:1",
                         random.nextBoolean()),
+                new PeerFrame.Keepalive(),
                 new PeerFrame.Copy(index, bytes),
                 new PeerFrame.Chunk(PayloadKind.values()[random.nextInt(2)], term, bytes));
         return Stream.concat(messages.map(PeerFrame.Consensus::new), otherFrames)

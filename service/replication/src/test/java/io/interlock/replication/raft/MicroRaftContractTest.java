@@ -75,6 +75,35 @@ class MicroRaftContractTest {
     }
 
     @Test
+    void repeatsAVoteOnlyIfTheCandidatesLogStillSuffices() {
+        appendAsFollower(DATA);
+        raft.becomeFollower(1);
+        assertThat(raft.handleVoteRequest(THIRD, new RequestVote(VoteKind.VOTE, 2, 2, 1))
+                        .isGranted())
+                .isTrue();
+
+        assertThat(raft.handleVoteRequest(THIRD, new RequestVote(VoteKind.VOTE, 2, 1, 1))
+                        .isGranted())
+                .isFalse();
+        assertThat(raft.handleVoteRequest(THIRD, new RequestVote(VoteKind.VOTE, 2, 3, 1))
+                        .isGranted())
+                .isTrue();
+    }
+
+    @Test
+    void commitsOnAFollowerThatKnowsNoLeader() {
+        raft.handleAppend(SECOND, new Append(1, 1, 1, 1, 0, List.of(new Entry(2, 1, DATA))));
+        raft.becomeFollower(1);
+
+        raft.commitEntries(2);
+
+        assertThat(raft.drainCommittedEntries())
+                .singleElement()
+                .matches(committed -> committed.entry().index() == 2);
+        assertThat(raft.getLeader()).isNull();
+    }
+
+    @Test
     void leadsOnlyWithAMajorityAndThenAppendsTheNewTermOperation() {
         raft.startVote(VoteKind.VOTE);
         raft.countVotes(List.of());

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 /** One end of a simulated TCP connection: frames arrive late or never, but in order and without gaps. */
 final class SimulatedConnection implements Connection {
     private static final int HIGH_WATERMARK_BYTES = 512 << 10;
+    private static final int PACKET_BYTES = 1_460;
 
     /** A null {@code payload} is the end of the stream. */
     private record Segment(long arrivalTimeNs, byte[] payload) {}
@@ -88,11 +89,23 @@ final class SimulatedConnection implements Connection {
     }
 
     private void enqueueSegment(byte[] payload) {
+        int byteCount = payload == null ? 0 : payload.length;
         long latencyNs = world.drawLatencyNs()
                 + world.getRouteDelayNs(peer.process, process)
-                + world.reserveTransmissionNs(peer.process, process, payload == null ? 0 : payload.length);
+                + world.reserveTransmissionNs(peer.process, process, byteCount);
+        long packetNs = world.computeTransmissionNs(PACKET_BYTES);
+        for (int packet = 1; packetNs > 0 && packet * PACKET_BYTES < byteCount; packet++) {
+            world.schedule(latencyNs - packet * packetNs, () -> process.runTask(this::announcePacket));
+        }
         incoming.add(new Segment(world.getTimeNs() + latencyNs, payload));
         world.schedule(latencyNs, () -> process.runTask(this::deliverSegments));
+    }
+
+    /** On a slow link, the socket is readable long before a large frame is complete. */
+    private void announcePacket() {
+        if (!isClosed && isReading && !isAwaitingHealing && !world.isBlocked(peer.process, process)) {
+            handler.onReadable();
+        }
     }
 
     private void deliverSegments() {

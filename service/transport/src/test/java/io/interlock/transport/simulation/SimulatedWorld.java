@@ -155,13 +155,17 @@ public final class SimulatedWorld {
         return routeDelayNs.applyAsLong(sender.getHost(), receiver.getHost());
     }
 
+    long computeTransmissionNs(int byteCount) {
+        return byteCount * nsPerByte;
+    }
+
     /** Queues {@code byteCount} bytes on the route, and returns the time until they are transmitted. */
     long reserveTransmissionNs(SimulatedProcess sender, SimulatedProcess receiver, int byteCount) {
         if (nsPerByte == 0) {
             return 0;
         }
         Route route = new Route(sender.getHost(), receiver.getHost());
-        long endNs = Math.max(timeNs, busyUntilNsByRoute.getOrDefault(route, 0L)) + byteCount * nsPerByte;
+        long endNs = Math.max(timeNs, busyUntilNsByRoute.getOrDefault(route, 0L)) + computeTransmissionNs(byteCount);
         busyUntilNsByRoute.put(route, endNs);
         return endNs - timeNs;
     }

@@ -1,0 +1,57 @@
+package io.interlock.replication.peer;
+
+import java.util.Arrays;
+
+/**
+ * Detects a silent peer within a fraction of {@code leaderTimeoutMs}, from its keepalives. The timeout backs off to cover
+ * the second longest gap that ended in the last minute, so the pauses of a busy host or a lossy link stop causing
+ * elections, and one outlier does not slow the next takeover. All times are fast ticks; see journal/leader-takeover.md.
+ */
+final class SilenceDetector {
+    /** By length, the end of the last gap that was at least that long. */
+    private final long[] lastGapEndTicks = new long[Ticks.MAX_SILENCE_FAST_TICKS];
+
+    private final long[] previousGapEndTicks = new long[Ticks.MAX_SILENCE_FAST_TICKS];
+    private long tickCount;
+    private int silentTicks;
+
+    SilenceDetector() {
+        restartObservation();
+    }
+
+    /** Uses the longest timeout until the peer has been observed for {@link Ticks#GAP_OBSERVATION_FAST_TICKS}. */
+    void restartObservation() {
+        long endTick = tickCount + Ticks.GAP_OBSERVATION_FAST_TICKS - Ticks.GAP_WINDOW_FAST_TICKS;
+        Arrays.fill(lastGapEndTicks, endTick);
+        Arrays.fill(previousGapEndTicks, endTick);
+        silentTicks = 0;
+    }
+
+    void onFastTick() {
+        tickCount++;
+        silentTicks++;
+    }
+
+    /** A gap that even the longest timeout would not have covered is a failure, and does not raise the timeout. */
+    void onInput() {
+        if (silentTicks < Ticks.MAX_SILENCE_FAST_TICKS) {
+            for (int gapTicks = 1; gapTicks <= silentTicks; gapTicks++) {
+                previousGapEndTicks[gapTicks] = lastGapEndTicks[gapTicks];
+                lastGapEndTicks[gapTicks] = tickCount;
+            }
+        }
+        silentTicks = 0;
+    }
+
+    boolean isSilent() {
+        return silentTicks >= Ticks.MIN_SILENCE_FAST_TICKS && silentTicks >= computeTimeoutTicks();
+    }
+
+    int computeTimeoutTicks() {
+        int gapTicks = Ticks.MAX_SILENCE_FAST_TICKS - 1;
+        while (gapTicks > 0 && tickCount - previousGapEndTicks[gapTicks] >= Ticks.GAP_WINDOW_FAST_TICKS) {
+            gapTicks--;
+        }
+        return Math.clamp(gapTicks + 1 + gapTicks / 4, Ticks.MIN_SILENCE_FAST_TICKS, Ticks.MAX_SILENCE_FAST_TICKS);
+    }
+}
