@@ -47,6 +47,12 @@ public interface ReplicaService {
     CompletableFuture<Resource> submitRequest(Submission submission);
 
     /**
+     * As {@link #submitRequest}, for a request that its client has also sent to the leader. It never adds to the load of
+     * another replica: it is shed unless this one leads, or soon commits the answer or becomes the leader.
+     */
+    CompletableFuture<Resource> submitCopy(Submission submission);
+
+    /**
      * Runs {@code query} on the state thread, where it delays decisions: it must take constant time, and must
      * not retain the state.
      */

@@ -251,7 +251,7 @@ class ReplicaServiceTest {
 
     @Test
     void repeatsOnlyRequestsWithAKeyAtTheNextLeader() {
-        group.runOnCommit(entry -> entry.content() instanceof EntryContent.Answer, SimulatedReplica::cutPower);
+        group.runOnLeaderCommit(entry -> entry.content() instanceof EntryContent.Answer, SimulatedReplica::cutPower);
 
         CompletableFuture<Resource> withoutKey =
                 submitRequest(follower, "alice", new Request.AddTag(null, TagKind.HOLD, null, "bay", null, "work"));

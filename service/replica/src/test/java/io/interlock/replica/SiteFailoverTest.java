@@ -9,7 +9,6 @@ import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.transport.simulation.SimulatedWorld;
@@ -47,11 +46,11 @@ class SiteFailoverTest {
     /** Each link fails up to {@code maxLinkDelayMs} late, which leaves the survivors with different logs; such links also have jitter. */
     @ParameterizedTest
     @CsvSource({
-        "LEADER_CUT_OFF, 0, 0, 190",
-        "SITE_CUT_OFF, 0, 0, 190",
-        "LEADER_CUT_OFF, 40, 0, 250",
-        "LEADER_RECEIVES_NOTHING, 0, 0, 190",
-        "SITE_CUT_OFF, 0, 0.02, 250"
+        "LEADER_CUT_OFF, 0, 0, 145",
+        "SITE_CUT_OFF, 0, 0, 145",
+        "LEADER_CUT_OFF, 40, 0, 190",
+        "LEADER_RECEIVES_NOTHING, 0, 0, 145",
+        "SITE_CUT_OFF, 0, 0.02, 230"
     })
     void answersEachRequestInTimeAfterACutOff(Fault fault, int maxLinkDelayMs, double lossRate, int limitMs) {
         List<Trial> trials = LongStream.rangeClosed(1, SEED_COUNT)
@@ -66,23 +65,21 @@ class SiteFailoverTest {
                 slowestAnswersMs[SEED_COUNT - 1],
                 trials.stream().filter(trial -> trial.slowestAnswerMs() > 250).count(),
                 trials.stream().filter(trial -> trial.electionCount() > 1).count());
-        // 190 ms are the leader timeout and seven round trips. A client at another site adds one more.
+        // 145 ms are the full leader timeout of new sessions and under five round trips. A client at another site adds
+        // one.
         assertThat(slowestAnswersMs[SEED_COUNT - 1]).isLessThanOrEqualTo(limitMs);
         assertThat(trials).extracting(Trial::electionCount).containsOnly(1L);
     }
 
-    /** The leader's links fail one by one and lose segments. No task takes any time, so the protocol alone needs this long. */
+    /** The leader's links fail one by one and lose segments. */
     @Test
-    void answersAClientAtAnotherSiteLateAfterAGradualCutOff() {
+    void answersAClientAtAnotherSiteInTimeAfterAGradualCutOff() {
         long slowestAnswerMs = LongStream.rangeClosed(1, DEFAULT_SEED_COUNT)
                 .map(seed -> runTrial(seed, Fault.LEADER_CUT_OFF, 40, 0.02).slowestAnswerMs())
                 .max()
                 .orElseThrow();
 
-        assertThat(slowestAnswerMs).isLessThanOrEqualTo(250);
-        KnownBugs.expectFailure(
-                "known bug 19",
-                () -> assertThat(slowestAnswerMs + 2 * SITE_DELAY_MS).isLessThanOrEqualTo(250));
+        assertThat(slowestAnswerMs + 2 * SITE_DELAY_MS).isLessThanOrEqualTo(250);
     }
 
     private static Trial runTrial(long seed, Fault fault, int maxLinkDelayMs, double lossRate) {

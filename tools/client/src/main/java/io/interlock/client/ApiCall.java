@@ -13,7 +13,7 @@ record ApiCall(HttpMethod method, String uri, String token, String contentType, 
     /** Returns how long an attempt in flight may outlast the client's timeout. */
     long getAllowanceMs() {
         return switch (retryPolicy) {
-            case HEDGED -> 0;
+            case COPIED, HEDGED -> 0;
             case AFTER_FAILURE, IF_UNSENT -> LONG_CALL_ALLOWANCE_MS + body.length() / MIN_UPLOAD_BYTES_PER_MS;
             case BEFORE_BODY -> BodyCopier.DOWNLOAD_IDLE_TIMEOUT_MS;
         };
@@ -21,6 +21,8 @@ record ApiCall(HttpMethod method, String uri, String token, String contentType, 
 
     /** When a request may be sent again. */
     enum RetryPolicy {
+        /** As {@link #HEDGED}, and logged: the followers also get a copy if the leader does not answer at once. */
+        COPIED,
         /** Idempotent and fast: also sent to another replica after the retry delay. */
         HEDGED,
         /** Idempotent and long-running: sent again only after a failure. */
@@ -28,6 +30,10 @@ record ApiCall(HttpMethod method, String uri, String token, String contentType, 
         /** Idempotent, but its body is consumed as it arrives: sent again only after a failure before that body. */
         BEFORE_BODY,
         /** Not idempotent: sent again only if no connection was established. */
-        IF_UNSENT
+        IF_UNSENT;
+
+        boolean isHedged() {
+            return this == COPIED || this == HEDGED;
+        }
     }
 }

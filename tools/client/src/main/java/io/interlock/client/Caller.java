@@ -50,8 +50,13 @@ final class Caller {
         return requestIds.get();
     }
 
-    /** Posts a fast, idempotent request. */
+    /** Posts a fast, logged request that has a {@code requestId}. */
     <T> CompletableFuture<T> postJson(String uri, Object body, Class<T> replyType) {
+        return sendJson(HttpMethod.POST, uri, body, RetryPolicy.COPIED, replyType);
+    }
+
+    /** Posts a fast request that changes nothing. */
+    <T> CompletableFuture<T> postQuery(String uri, Object body, Class<T> replyType) {
         return sendJson(HttpMethod.POST, uri, body, RetryPolicy.HEDGED, replyType);
     }
 
@@ -61,7 +66,7 @@ final class Caller {
                 method,
                 uri + encodeQuery(Map.of("requestId", createRequestId())),
                 Map.of(),
-                RetryPolicy.HEDGED,
+                RetryPolicy.COPIED,
                 replyType);
     }
 

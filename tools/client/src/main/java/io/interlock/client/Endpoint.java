@@ -19,10 +19,14 @@ final class Endpoint {
     private static final long CONNECT_TIMEOUT_MS = 3000;
     private static final int MAX_SILENT_CHECKS = 6;
 
+    /** Keeps the streams of a replica that has stopped answering free for requests. */
+    private static final int MAX_PENDING_COPIES = 512;
+
     private final HttpClient httpClient;
     private final URI url;
     private @Nullable HttpConnection connection;
     private int silentCheckCount;
+    private int pendingCopyCount;
     private boolean isLeader;
     private boolean isHealthy = true;
     private boolean isProbePending;
@@ -51,6 +55,18 @@ final class Endpoint {
                 .setMethod(call.method())
                 .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())
                 .putHeader(HttpHeaders.CONTENT_TYPE, call.contentType()));
+    }
+
+    /** Sends {@code call} with the header {@link ApiHeaders#COPY}. */
+    Future<HttpClientResponse> sendCopy(ApiCall call) {
+        pendingCopyCount++;
+        return openRequest(call)
+                .compose(request -> request.putHeader(ApiHeaders.COPY, "1").send(call.body()))
+                .andThen(outcome -> pendingCopyCount--);
+    }
+
+    boolean acceptsCopy() {
+        return isHealthy && pendingCopyCount < MAX_PENDING_COPIES;
     }
 
     /**
@@ -94,6 +110,15 @@ final class Endpoint {
 
     void recordFailure() {
         isHealthy = false;
+    }
+
+    boolean isHealthyLeader() {
+        return isHealthy && isLeader;
+    }
+
+    /** Records that another replica has responded as the leader. A paused leader cannot report its own replacement. */
+    void recordOtherLeader() {
+        isLeader = false;
     }
 
     boolean hasRespondedWithin(long intervalMs) {

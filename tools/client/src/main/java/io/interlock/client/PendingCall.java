@@ -12,11 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts of one call, at most one in flight for each replica. The first definite response wins. Confined to the
- * client's event loop. The design is compared with its alternatives in journal/client-failover.md.
+ * The attempts of one call: at most one request and one copy in flight for each replica. The first definite response wins.
+ * Confined to the client's event loop. The design is compared with its alternatives in journal/client-failover.md.
  */
 final class PendingCall<T> {
     /** Retries keep their initial delay for the duration of a leader election, and back off afterwards. */
@@ -24,6 +25,9 @@ final class PendingCall<T> {
 
     private static final long MAX_RETRY_DELAY_MS = 500;
     private static final int MAX_SHED_ATTEMPTS = 5;
+
+    /** Copies leave after this part of the retry delay, so that a successor has them before its election. */
+    private static final int COPY_DELAY_DIVISOR = 10;
 
     private final Vertx vertx;
     private final ClientSettings settings;
@@ -35,7 +39,9 @@ final class PendingCall<T> {
     private final long startNs = System.nanoTime();
     private final int[] attemptCounts;
     private final boolean[] isInFlight;
+    private final boolean[] isCopyInFlight;
     private int inFlightCount;
+    private int copyInFlightCount;
     private int shedCount;
     private boolean hasStartedBody;
 
@@ -63,6 +69,7 @@ final class PendingCall<T> {
         this.bodyReader = bodyReader;
         attemptCounts = new int[endpoints.size()];
         isInFlight = new boolean[endpoints.size()];
+        isCopyInFlight = new boolean[endpoints.size()];
         lastError = new ApiException(ApiException.UNAVAILABLE, "no replica responded before the timeout");
     }
 
@@ -76,7 +83,56 @@ final class PendingCall<T> {
         }
         budget.recordRequest();
         scheduleTimer();
-        sendRequest(selectEndpoint());
+        int first = selectEndpoint();
+        sendRequest(first);
+        // A follower forwards the request, and repeats it at each new leader by itself.
+        if (call.retryPolicy() == RetryPolicy.COPIED && endpoints.get(first).isHealthyLeader()) {
+            vertx.setTimer(Math.ceilDiv(settings.retryDelayMs(), COPY_DELAY_DIVISOR), id -> sendCopies());
+        }
+    }
+
+    private void sendCopies() {
+        if (result.isDone() || inFlightCount == 0 || credentialError != null || !budget.tryAcquireCopies()) {
+            return;
+        }
+        for (int index = 0; index < endpoints.size(); index++) {
+            if (!isInFlight[index]
+                    && !isCopyInFlight[index]
+                    && endpoints.get(index).acceptsCopy()) {
+                sendCopy(index);
+            }
+        }
+    }
+
+    /** A copy can only end the call. Its failures cause no retry, and its status 429 means that it was not needed. */
+    private void sendCopy(int index) {
+        Endpoint endpoint = endpoints.get(index);
+        isCopyInFlight[index] = true;
+        copyInFlightCount++;
+        endpoint.sendCopy(call)
+                .compose(response -> readResponse(endpoint, response))
+                .onComplete(outcome -> {
+                    isCopyInFlight[index] = false;
+                    copyInFlightCount--;
+                    if (outcome.succeeded()) {
+                        completeCall(outcome.result());
+                    } else if (!(outcome.cause() instanceof ApiException error) || error.getStatus() >= 500) {
+                        endpoint.recordFailure();
+                        hasUnsettledAttempt = true;
+                    } else if (!error.isRetryable() && !isCredentialError(error) && credentialError == null) {
+                        lastError = error;
+                        failCall();
+                    }
+                });
+    }
+
+    private void completeCall(T reply) {
+        vertx.cancelTimer(timerId);
+        result.complete(reply);
+    }
+
+    private boolean isCredentialError(ApiException error) {
+        return !call.method().equals(HttpMethod.GET) && (error.getStatus() == 401 || error.getStatus() == 403);
     }
 
     /** Returns the index of the best replica without an attempt in flight, or -1. */
@@ -108,8 +164,7 @@ final class PendingCall<T> {
                     isInFlight[index] = false;
                     inFlightCount--;
                     if (outcome.succeeded()) {
-                        vertx.cancelTimer(timerId);
-                        result.complete(outcome.result());
+                        completeCall(outcome.result());
                     } else {
                         handleFailure(endpoint, outcome.cause(), connected.succeeded());
                     }
@@ -118,6 +173,9 @@ final class PendingCall<T> {
 
     private Future<T> readResponse(Endpoint endpoint, HttpClientResponse response) {
         endpoint.recordResponse(response);
+        if (endpoint.isHealthyLeader()) {
+            endpoints.stream().filter(other -> !other.equals(endpoint)).forEach(Endpoint::recordOtherLeader);
+        }
         if (response.statusCode() < 300) {
             hasStartedBody = true;
             return bodyReader.apply(response);
@@ -134,11 +192,14 @@ final class PendingCall<T> {
             endpoint.recordFailure();
             lastError = endpoint.describeFailure(cause);
         }
+        if (lastError.getStatus() == ApiException.OVERLOADED) {
+            budget.recordOverload();
+        }
         if (result.isDone()) {
             return;
         }
         hasUnsettledAttempt |= wasSent && lastError.getStatus() >= 500;
-        if (!call.method().equals(HttpMethod.GET) && (lastError.getStatus() == 401 || lastError.getStatus() == 403)) {
+        if (isCredentialError(lastError)) {
             credentialError = lastError;
         }
         if (credentialError != null) {
@@ -149,7 +210,7 @@ final class PendingCall<T> {
         }
         boolean isShedRepeatedly = lastError.getStatus() == ApiException.OVERLOADED
                 && ++shedCount >= MAX_SHED_ATTEMPTS
-                && inFlightCount == 0;
+                && inFlightCount + copyInFlightCount == 0;
         if (!lastError.isRetryable() || isShedRepeatedly || !allowsRetry(wasSent)) {
             failCall();
         } else if (lastError.getStatus() != ApiException.OVERLOADED) {
@@ -163,7 +224,7 @@ final class PendingCall<T> {
 
     private boolean allowsRetry(boolean wasSent) {
         return switch (call.retryPolicy()) {
-            case HEDGED, AFTER_FAILURE -> true;
+            case COPIED, HEDGED, AFTER_FAILURE -> true;
             case BEFORE_BODY -> !hasStartedBody;
             case IF_UNSENT -> !wasSent;
         };
@@ -184,7 +245,7 @@ final class PendingCall<T> {
         }
         boolean isStreaming = call.retryPolicy() == RetryPolicy.BEFORE_BODY && hasStartedBody;
         if (inFlightCount > 0
-                && call.retryPolicy() != RetryPolicy.HEDGED
+                && !call.retryPolicy().isHedged()
                 && (isStreaming || getElapsedMs() - settings.timeoutMs() < call.getAllowanceMs())) {
             scheduleTimer();
         } else if (getElapsedMs() >= settings.timeoutMs()) {
@@ -204,12 +265,22 @@ final class PendingCall<T> {
                 endpoints.get(index).recordFailure();
             }
         }
+        if (call.retryPolicy() == RetryPolicy.COPIED && isQueuedAtLeader()) {
+            // Any other replica would forward the retry to the same leader, which is only slow.
+            sendCopies();
+            return;
+        }
         int next = selectEndpoint();
         if (next >= 0 && budget.tryAcquireRetry()) {
             sendRequest(next);
-        } else if (inFlightCount == 0 && lastError.getStatus() == ApiException.OVERLOADED) {
+        } else if (inFlightCount + copyInFlightCount == 0 && lastError.getStatus() == ApiException.OVERLOADED) {
             failCall();
         }
+    }
+
+    private boolean isQueuedAtLeader() {
+        return IntStream.range(0, endpoints.size())
+                .anyMatch(index -> isInFlight[index] && endpoints.get(index).isHealthyLeader());
     }
 
     private void failCall() {

@@ -1,8 +1,9 @@
 package io.interlock.client;
 
 /**
- * A token bucket that limits retries to a tenth of the requests, plus a fixed rate that covers a lightly loaded client.
- * Without it, latency above the retry delay would multiply the load by the replica count. Not thread-safe.
+ * Two token buckets. Retries are limited to a tenth of the requests, plus a fixed rate that covers a lightly loaded client.
+ * Without that, latency above the retry delay would multiply the load by the replica count. Copies burden only followers,
+ * so their rate covers a storm, but they stop while the cluster sheds requests. Not thread-safe.
  */
 final class RetryBudget {
     private static final double RETRIES_PER_REQUEST = 0.1;
@@ -11,7 +12,11 @@ final class RetryBudget {
     /** Covers the requests that are in flight to a failed leader at 10,000 requests per second. */
     private static final double MAX_BURST_RETRIES = 1000;
 
+    private static final double COPIED_CALLS_PER_SECOND = 700;
+    private static final double MAX_BURST_COPIED_CALLS = 700;
+
     private double tokens = MAX_BURST_RETRIES;
+    private double copyTokens = MAX_BURST_COPIED_CALLS;
 
     void recordRequest() {
         addTokens(RETRIES_PER_REQUEST);
@@ -19,6 +24,21 @@ final class RetryBudget {
 
     void recordElapsedTime(long elapsedMs) {
         addTokens(RETRIES_PER_SECOND * elapsedMs / 1000);
+        copyTokens = Math.min(MAX_BURST_COPIED_CALLS, copyTokens + COPIED_CALLS_PER_SECOND * elapsedMs / 1000);
+    }
+
+    /** Stops copies for about a second. */
+    void recordOverload() {
+        copyTokens = -COPIED_CALLS_PER_SECOND;
+    }
+
+    /** Returns whether one call may send its copies. */
+    boolean tryAcquireCopies() {
+        if (copyTokens < 1) {
+            return false;
+        }
+        copyTokens--;
+        return true;
     }
 
     boolean tryAcquireRetry() {

@@ -87,12 +87,12 @@ public final class Session {
 
     /** Omits the ids that the model lacks. */
     public CompletableFuture<List<SearchHit>> nameElements(ElementIds selection) {
-        return caller.postJson("/v1/element-names", selection, SearchHit[].class)
+        return caller.postQuery("/v1/element-names", selection, SearchHit[].class)
                 .thenApply(List::of);
     }
 
     public CompletableFuture<WhatIfResult> previewCommand(WhatIfRequest request) {
-        return caller.postJson("/v1/what-if", request, WhatIfResult.class);
+        return caller.postQuery("/v1/what-if", request, WhatIfResult.class);
     }
 
     public CompletableFuture<Decision> dispatchPermit(Request.Dispatch dispatch) {
@@ -205,7 +205,7 @@ public final class Session {
     }
 
     public CompletableFuture<Tag> addTag(Request.AddTag request) {
-        RetryPolicy policy = request.requestId() == null ? RetryPolicy.IF_UNSENT : RetryPolicy.HEDGED;
+        RetryPolicy policy = request.requestId() == null ? RetryPolicy.IF_UNSENT : RetryPolicy.COPIED;
         return caller.sendJson(HttpMethod.POST, "/v1/tags", request, policy, Tag.class);
     }
 

@@ -13,6 +13,9 @@ public final class AdmissionLimiter {
 
     private static final int SHARED_LIMIT_FACTOR = 2;
 
+    /** Copies are shed first: they may fill only this part of each limit. */
+    private static final int COPY_LIMIT_DIVISOR = 4;
+
     private final int maxPendingPerUser;
     private final Map<String, Integer> pendingCountByUser = new HashMap<>();
     private int pendingCount;
@@ -32,6 +35,13 @@ public final class AdmissionLimiter {
         pendingCountByUser.put(user, userCount + 1);
         pendingCount++;
         return true;
+    }
+
+    /** As {@link #tryAcquire}, for the copy of a request that another replica has received. */
+    public synchronized boolean tryAcquireCopy(String user) {
+        return pendingCountByUser.getOrDefault(user, 0) < maxPendingPerUser / COPY_LIMIT_DIVISOR
+                && pendingCount < SHARED_LIMIT_FACTOR * maxPendingPerUser / COPY_LIMIT_DIVISOR
+                && tryAcquire(user, false);
     }
 
     public synchronized void release(String user) {

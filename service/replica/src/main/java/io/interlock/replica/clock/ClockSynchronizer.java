@@ -11,35 +11,43 @@ import io.interlock.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds {@link LogTimeBounds}: probes the leader on a follower, and answers the probes on the leader. */
+/**
+ * Feeds {@link LogTimeBounds}. Every replica probes every other, and only a leader answers. A new leader first answers the
+ * last probe of each peer, so a replica that receives the first entry of a term already has a bound of that term.
+ */
 public final class ClockSynchronizer {
     /** Exceeds a round trip between sites. */
     private static final long BOUND_TIMEOUT_NS = MILLISECONDS.toNanos(100);
 
+    /** A slower response would give a bound that ages every reading beyond its limit, and extends deadlines. */
+    private static final long MAX_ROUND_TRIP_NS = MILLISECONDS.toNanos(2_000);
+
     private final EventLoop loop;
     private final PeerChannel peers;
     private final LogTimeBounds bounds;
+    private final Supplier<List<String>> peerIds;
     private final long processId;
     private final Map<String, ClockRequest> deferredRequestByReplica = new LinkedHashMap<>();
 
-    private @Nullable String remoteLeaderId;
     private @Nullable TermClock publishedClock;
     private @Nullable PendingFetch pendingFetch;
 
     private record PendingFetch(long term, Runnable callback, Cancellable timer) {}
 
-    public ClockSynchronizer(EventLoop loop, PeerChannel peers, LogTimeBounds bounds, long processId) {
+    public ClockSynchronizer(
+            EventLoop loop, PeerChannel peers, LogTimeBounds bounds, Supplier<List<String>> peerIds, long processId) {
+        this.peerIds = peerIds;
         this.loop = loop;
         this.peers = peers;
         this.bounds = bounds;
         this.processId = processId;
     }
 
-    /** Sets the replica to probe; null if the leader is unknown or is this replica. */
-    public void changeLeader(@Nullable String newRemoteLeaderId) {
-        remoteLeaderId = newRemoteLeaderId;
+    /** Stops answering probes, and probes at once, because a recent probe gives a tight bound of the next term. */
+    public void changeLeader() {
         publishedClock = null;
         cancelFetch();
         sendProbe();
@@ -49,30 +57,32 @@ public final class ClockSynchronizer {
      * Runs {@code callback} once this replica has a bound of {@code term}, its own or that of a peer, or after a
      * timeout. A change of leader cancels it.
      */
-    public void fetchBound(long term, List<String> peerIds, Runnable callback) {
+    public void fetchBound(long term, Runnable callback) {
         long nowNs = loop.getMonotonicTimeNs();
-        if (bounds.getUpperBoundMs(term, nowNs).isPresent() || peerIds.isEmpty()) {
+        if (bounds.getUpperBoundMs(term, nowNs).isPresent() || peerIds.get().isEmpty()) {
             callback.run();
         } else {
             pendingFetch = new PendingFetch(term, callback, loop.schedule(BOUND_TIMEOUT_NS, this::finishFetch));
             BoundRequest request = new BoundRequest(new ClockRequest(processId, nowNs), term);
-            peerIds.forEach(peerId -> peers.sendMessage(peerId, request));
+            peerIds.get().forEach(peerId -> peers.sendMessage(peerId, request));
         }
     }
 
     public void sendProbe() {
-        if (remoteLeaderId != null) {
-            peers.sendMessage(remoteLeaderId, new ClockRequest(processId, loop.getMonotonicTimeNs()));
-        } else if (publishedClock != null) {
-            long nowNs = loop.getMonotonicTimeNs();
+        long nowNs = loop.getMonotonicTimeNs();
+        peerIds.get().forEach(peerId -> peers.sendMessage(peerId, new ClockRequest(processId, nowNs)));
+        if (publishedClock != null) {
             bounds.addSample(publishedClock.term(), publishedClock.getTimeMs(nowNs), nowNs);
         }
     }
 
-    /** Starts to answer probes. An entry of the term of {@code clock} must be committed. */
+    /**
+     * Starts to answer probes. Call it before the first append of the term. That term may never commit, in which case no
+     * later leader continues {@code clock}: a bound is valid only together with its term.
+     */
     public void publishClock(TermClock clock) {
         publishedClock = clock;
-        sendProbe();
+        bounds.addSample(clock.term(), clock.startLogTimeMs(), clock.startNs());
         deferredRequestByReplica.forEach(this::handleRequest);
         deferredRequestByReplica.clear();
     }
@@ -93,7 +103,8 @@ public final class ClockSynchronizer {
     }
 
     public void handleResponse(ClockResponse response) {
-        if (response.request().processId() == processId) {
+        if (response.request().processId() == processId
+                && loop.getMonotonicTimeNs() - response.request().sentNs() <= MAX_ROUND_TRIP_NS) {
             bounds.addSample(
                     response.term(), response.logTimeMs(), response.request().sentNs());
             if (pendingFetch != null && pendingFetch.term() == response.term()) {

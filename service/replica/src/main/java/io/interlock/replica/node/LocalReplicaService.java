@@ -99,6 +99,15 @@ final class LocalReplicaService implements ReplicaService {
 
     @Override
     public CompletableFuture<Resource> submitRequest(Submission submission) {
+        return admitSubmission(submission, false);
+    }
+
+    @Override
+    public CompletableFuture<Resource> submitCopy(Submission submission) {
+        return admitSubmission(submission, true);
+    }
+
+    private CompletableFuture<Resource> admitSubmission(Submission submission, boolean isCopy) {
         Request request = submission.request();
         GridModel model = context.committed().getPublishedModel();
         boolean isUrgent = model != null && RequestPriority.of(request, model).isUrgent();
@@ -106,7 +115,7 @@ final class LocalReplicaService implements ReplicaService {
                 ? ADMINISTRATION_TIMEOUT_MS
                 : context.settings().requestTimeoutMs();
         prefetchReceipt(submission);
-        return admitOperation(submission.user(), isUrgent, new LeaderOperation.Decide(submission), timeoutMs);
+        return admitOperation(submission.user(), isUrgent, isCopy, new LeaderOperation.Decide(submission), timeoutMs);
     }
 
     @Override
@@ -186,12 +195,13 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     private CompletableFuture<Void> runClusterOperation(LeaderOperation operation) {
-        return admitOperation(SYSTEM_USER, true, operation, ADMINISTRATION_TIMEOUT_MS)
+        return admitOperation(
+                        SYSTEM_USER, /* isUrgent= */ true, /* isCopy= */ false, operation, ADMINISTRATION_TIMEOUT_MS)
                 .thenAccept(reply -> {});
     }
 
     private CompletableFuture<Resource> admitOperation(
-            String user, boolean isUrgent, LeaderOperation operation, long timeoutMs) {
+            String user, boolean isUrgent, boolean isCopy, LeaderOperation operation, long timeoutMs) {
         // Below format level 4 a remote leader gets no token, so the local state must not miss an old revocation.
         if (!statusTracker.hasRecentState()) {
             return CompletableFuture.failedFuture(ServiceException.createNoQuorum());
@@ -202,8 +212,8 @@ final class LocalReplicaService implements ReplicaService {
         } catch (FormatLevelException e) {
             return CompletableFuture.failedFuture(RejectedException.createUpgradePending(e));
         }
-        if (!limiter.tryAcquire(user, isUrgent)) {
-            context.metrics().shedRequests().increment();
+        if (!(isCopy ? limiter.tryAcquireCopy(user) : limiter.tryAcquire(user, isUrgent))) {
+            context.metrics().shedRequests().increment(isCopy ? 0 : 1);
             return CompletableFuture.failedFuture(
                     ServiceException.createOverloaded("Too many requests of this user are pending"));
         }
@@ -214,6 +224,7 @@ final class LocalReplicaService implements ReplicaService {
             enterPhase(operation, RequestPhase.ROUTING);
             router.routeOperation(
                     operation,
+                    isCopy,
                     credential.tokenHash(),
                     nowNs + MILLISECONDS.toNanos(Math.min(timeoutMs, credential.validityMs())),
                     nowNs + MILLISECONDS.toNanos(timeoutMs),

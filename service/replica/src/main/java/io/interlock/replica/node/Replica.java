@@ -22,12 +22,14 @@ import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
+import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replica.peer.PeerMessage;
 import io.interlock.replica.peer.PeerMessage.OperationRequest;
 import io.interlock.replica.peer.PeerMessage.OperationResponse;
 import io.interlock.replica.routing.OperationReceiver;
 import io.interlock.replica.routing.OperationRouter;
+import io.interlock.replica.routing.ReceiptListener;
 import io.interlock.replica.sequencer.OperationExecutor;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.replica.supervision.MemberMonitor;
@@ -81,15 +83,22 @@ public final class Replica implements LogListener {
     private Cancellable memberChecks = () -> {};
     private boolean isLeadershipPublished;
 
+    /** The last term whose leader this replica has known. */
+    private long lastLedTerm;
+
     private Replica(ReplicaSettings settings, ReplicaEnvironment environment, PreloadedState preloaded) {
         this.environment = environment;
         replicaId = settings.replicaId();
         context = ReplicaContext.create(settings, environment, preloaded);
         EventLoop loop = environment.stateLoop();
         clockSynchronizer = new ClockSynchronizer(
-                loop, this::sendMessage, bounds, environment.random().nextLong());
+                loop,
+                this::sendMessage,
+                bounds,
+                this::listPeerIds,
+                environment.random().nextLong());
         router = new OperationRouter(
-                loop, this::sendMessage, bounds, environment.random().nextLong());
+                replicaId, loop, this::sendMessage, bounds, environment.random().nextLong());
         executor = new OperationExecutor(context);
         archiveCopier = new ArchiveCopier(
                 loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
@@ -106,6 +115,7 @@ public final class Replica implements LogListener {
         context.committed().addEntryListener(observations::handleEntry);
         context.committed().addListener(observations);
         context.committed().addListener(new SupervisionMetrics(context));
+        context.committed().addListener(new ReceiptListener(context.committed(), loop, router));
     }
 
     /** Binds the gateway address and starts the log of {@code environment}. Callable from any thread. */
@@ -178,11 +188,12 @@ public final class Replica implements LogListener {
     public void onLeaderChange(long term, @Nullable String leaderId) {
         endLeadership();
         context.getTracer().recordSpan(SpanKind.LEADER_CHANGE, 0);
-        if (leaderId != null) {
+        if (leaderId != null && term != lastLedTerm) {
+            lastLedTerm = term;
             context.metrics().leaderChanges().increment();
         }
         receiver = new OperationReceiver(term);
-        clockSynchronizer.changeLeader(replicaId.equals(leaderId) ? null : leaderId);
+        clockSynchronizer.changeLeader();
         router.changeLeader(term, leaderId);
     }
 
@@ -194,7 +205,7 @@ public final class Replica implements LogListener {
         if (incarnation == state.incarnation()) {
             checkLogCoversArchive(state);
         }
-        clockSynchronizer.fetchBound(state.term(), listPeerIds(), () -> startLeading(term, incarnation));
+        clockSynchronizer.fetchBound(state.term(), () -> startLeading(term, incarnation));
     }
 
     @Override
@@ -235,7 +246,7 @@ public final class Replica implements LogListener {
     @Override
     public void onFatalError(String message, Throwable cause) {
         endLeadership();
-        clockSynchronizer.changeLeader(null);
+        clockSynchronizer.changeLeader();
         environment.fatalErrorHandler().accept(message, cause);
     }
 
@@ -255,6 +266,7 @@ public final class Replica implements LogListener {
         if (clock.hasJumped()) {
             context.metrics().logTimeJumps().increment();
         }
+        clockSynchronizer.publishClock(clock);
         verifier.setOwnTerm(term);
         Sequencer leader = new Sequencer(context, workers, clock, incarnation);
         sequencer = leader;
@@ -263,10 +275,8 @@ public final class Replica implements LogListener {
         memberChecks = MemberMonitor.start(context, leader, peerLevels);
         receiver.startExecuting(
                 clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.term()),
-                (senderId, request) -> executor.executeOperation(
-                        leader,
-                        request,
-                        result -> sendMessage(senderId, new OperationResponse(request.callId(), result))));
+                (senderId, request) -> executeRequest(leader, senderId, request));
+        handleNewBound();
         LOGGER.info(
                 "Leading term {} from network version {}; log time {}",
                 term,
@@ -274,13 +284,24 @@ public final class Replica implements LogListener {
                 clock.hasJumped() ? "jumps, which expires all permits and readings" : "continues");
     }
 
-    /** Log time may leave the leader only after a commit, which guarantees that every later leader continues it. */
+    private void executeRequest(Sequencer leader, String senderId, OperationRequest request) {
+        if (!senderId.equals(replicaId) && request.operation() instanceof LeaderOperation.Decide) {
+            sendMessage(
+                    senderId,
+                    new PeerMessage.OperationReceived(
+                            request.callId(),
+                            request.term(),
+                            leader.getSpeculativeState().getVersion()));
+        }
+        executor.executeOperation(
+                leader, request, result -> sendMessage(senderId, new OperationResponse(request.callId(), result)));
+    }
+
+    /** Gateways learn log time only after a commit, which guarantees that every later leader continues it. */
     private void publishLeadership(Sequencer leader) {
         if (!isLeadershipPublished) {
             isLeadershipPublished = true;
-            clockSynchronizer.publishClock(leader.getClock());
             gateways.startLeading(leader);
-            handleNewBound();
         }
     }
 
@@ -350,6 +371,7 @@ public final class Replica implements LogListener {
         switch (message) {
             case OperationRequest request -> receiver.handleRequest(senderId, request);
             case PeerMessage.EarlyRequest early -> receiver.handleEarlyRequest(senderId, early);
+            case PeerMessage.OperationReceived received -> router.handleArrival(received);
             case OperationResponse response -> router.handleResponse(response);
             case PeerMessage.ClockRequest request -> clockSynchronizer.handleRequest(senderId, request);
             case PeerMessage.BoundRequest request -> clockSynchronizer.handleBoundRequest(senderId, request);

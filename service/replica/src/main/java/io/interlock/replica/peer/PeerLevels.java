@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The {@link FormatLevel} that each peer stated in its last message. Only the leader hears from all. Thread-safe. */
+/** The {@link FormatLevel} that each peer stated in its last message. Thread-safe. */
 public final class PeerLevels {
     /** Followers probe the leader ten times in this period. A silent one may have been replaced by older software. */
     private static final long MAX_AGE_NS = SECONDS.toNanos(1);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = PeerMessage.OperationRequest.class, name = "operationRequest"),
     @JsonSubTypes.Type(value = PeerMessage.EarlyRequest.class, name = "earlyRequest"),
+    @JsonSubTypes.Type(value = PeerMessage.OperationReceived.class, name = "operationReceived"),
     @JsonSubTypes.Type(value = PeerMessage.OperationResponse.class, name = "operationResponse"),
     @JsonSubTypes.Type(value = PeerMessage.ClockRequest.class, name = "clockRequest"),
     @JsonSubTypes.Type(value = PeerMessage.BoundRequest.class, name = "boundRequest"),
@@ -43,6 +44,10 @@ public sealed interface PeerMessage {
      * @param clockTerm the earlier term to whose log time the deadline of {@code request} refers
      */
     record EarlyRequest(OperationRequest request, long clockTerm) implements PeerMessage {}
+
+    /** Reports that a call reached the leader of {@code term} at {@code networkVersion}, so a later answer is no replay. */
+    @SinceLevel(5)
+    record OperationReceived(long callId, long term, long networkVersion) implements PeerMessage {}
 
     /** Answers an {@link OperationRequest}. */
     record OperationResponse(long callId, OperationResult result) implements PeerMessage {}

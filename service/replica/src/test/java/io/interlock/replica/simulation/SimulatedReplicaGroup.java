@@ -125,10 +125,21 @@ public final class SimulatedReplicaGroup {
 
     /** Runs {@code action} once, when a replica learns the commit of an entry that matches {@code trigger}. */
     public void runOnCommit(Predicate<LogEntry> trigger, Consumer<SimulatedReplica> action) {
+        runOnCommit(trigger, replica -> true, action);
+    }
+
+    /** As {@link #runOnCommit}, when a leader learns the commit. A follower may learn it earlier. */
+    public void runOnLeaderCommit(Predicate<LogEntry> trigger, Consumer<SimulatedReplica> action) {
+        runOnCommit(
+                trigger, replica -> replica.getService().getStatus().role() == ReplicationStatus.Role.LEADER, action);
+    }
+
+    private void runOnCommit(
+            Predicate<LogEntry> trigger, Predicate<SimulatedReplica> isObserved, Consumer<SimulatedReplica> action) {
         observers.add(new LogObserver() {
             @Override
             public void onCommit(String replicaId, LogEntry entry) {
-                if (trigger.test(entry) && observers.remove(this)) {
+                if (trigger.test(entry) && isObserved.test(getReplica(replicaId)) && observers.remove(this)) {
                     action.accept(getReplica(replicaId));
                 }
             }

@@ -114,7 +114,7 @@ class ScadaProxyTest extends AbstractProxyTest {
         sendRequest(SELECT_CLOSE);
         Predicate<LogEntry> isAnswer = entry -> entry.content() instanceof EntryContent.Answer;
         if (isCommitted) {
-            group.runOnCommit(isAnswer, SimulatedReplica::cutPower);
+            group.runOnLeaderCommit(isAnswer, SimulatedReplica::cutPower);
         } else {
             group.runOnAppend(isAnswer, SimulatedReplica::cutPower);
         }

@@ -24,7 +24,7 @@ class ShadowVerificationTest extends AbstractProxyTest {
         switch (failureTime) {
             case "before" -> group.getLeader().cutPower();
             case "on append" -> group.runOnAppend(isRelay, SimulatedReplica::cutPower);
-            default -> group.runOnCommit(isRelay, SimulatedReplica::cutPower);
+            default -> group.runOnLeaderCommit(isRelay, SimulatedReplica::cutPower);
         }
 
         assertThat(sendRequest("2e01 0600 0500 120000 01")).containsExactly(CONFIRMED, TERMINATED);

@@ -193,15 +193,18 @@ class ScriptedExecutionTest {
     }
 
     @Test
-    void boundOlderThanTheLastLoggedTermCountsAsNone() {
+    void successorThatFailsAtItsFirstCommitCausesNoJumpOfLogTime() {
         String permitId = submitClose("A.SPARE", false).permitId();
         cluster.runForMs(500);
-        group.runOnCommit(entry -> entry.content() instanceof EntryContent.NewTerm, SimulatedReplica::cutPower);
+        group.runOnLeaderCommit(entry -> entry.content() instanceof EntryContent.NewTerm, SimulatedReplica::cutPower);
 
         group.getLeader().cutPower();
-        cluster.runForMs(3_000);
+        cluster.runForMs(1_500);
 
-        assertRefused(dispatchPermit(permitId), ReasonCode.PERMIT_EXPIRED);
+        assertThat(group.getReplicas())
+                .filteredOn(replica -> !replica.getProcess().isAlive())
+                .hasSize(2);
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
     }
 
     @Test
@@ -255,13 +258,15 @@ class ScriptedExecutionTest {
     @Test
     void successorDeliversTheDispatchThatTheDeadLeaderOnlyCommitted() {
         SimulatedReplica follower = group.getFollowers().getFirst();
-        group.runOnCommit(ScriptedExecutionTest::isAnswer, SimulatedReplica::cutPower);
+        group.runOnLeaderCommit(ScriptedExecutionTest::isAnswer, SimulatedReplica::cutPower);
 
         Decision decision =
                 (Decision) group.awaitResult(follower.getService().submitRequest(createClose("A.SPARE", true)));
         cluster.runForMs(500);
 
-        assertThat(decision.replayed()).isTrue();
+        assertThat(group.getReplicas())
+                .filteredOn(replica -> !replica.getProcess().isAlive())
+                .hasSize(1);
         assertThat(getPermitState(decision.permitId())).isEqualTo(PermitState.COMPLETED);
         assertThat(countStartedCommands()).isOne();
     }

@@ -1,11 +1,13 @@
 package io.interlock.server.http.routes;
 
 import io.interlock.archive.Archive;
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
 import io.interlock.server.http.routing.Content;
@@ -33,9 +35,14 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
 
     static Request bindRequest(Exchange exchange, Class<? extends Request> requestType) {
         Request request = exchange.bindBody(requestType);
-        return request.requestId() != null
-                ? request
-                : exchange.bindBody(requestType, Map.of("requestId", generateRequestId()));
+        if (request.requestId() != null) {
+            return request;
+        }
+        if (exchange.isCopy()) {
+            throw new InvalidInputException(
+                    "A request with the header \"" + ApiHeaders.COPY + "\" needs the requestId of its original");
+        }
+        return exchange.bindBody(requestType, Map.of("requestId", generateRequestId()));
     }
 
     /** Returns a key for a request that has none, so that this replica can repeat it at the next leader. */
@@ -45,6 +52,9 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
 
     CompletableFuture<Resource> submitRequest(Exchange exchange, Request request) {
         Submission submission = new Submission(exchange.getUser().name(), request);
+        if (exchange.isCopy()) {
+            return bindService(exchange).submitCopy(submission);
+        }
         ExchangeTimer timer = exchange.timer();
         timer.setEndListener(service.getTracer().startTrace(submission, timer.getElapsedNs()));
         return bindService(exchange).submitRequest(submission);

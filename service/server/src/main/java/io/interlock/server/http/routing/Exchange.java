@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.replica.RequestCredential;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -42,6 +43,14 @@ public record Exchange(
     /** Returns the credential for an operation that is submitted now. */
     public RequestCredential createCredential() {
         return requireNonNull(authentication).createCredential();
+    }
+
+    public boolean isCopy() {
+        return isCopy(request);
+    }
+
+    static boolean isCopy(HttpServerRequest request) {
+        return request.headers().contains(ApiHeaders.COPY);
     }
 
     public @Nullable String findParameter(String name) {

@@ -29,6 +29,7 @@ final class HttpMetrics {
     private final Counter internalErrors;
     private final Counter overloadResponses;
     private final Counter slowDecisions;
+    private final MeterProvider<Counter> copies;
 
     HttpMetrics(MeterRegistry registry) {
         decisionsByOutcome = Stream.of(Outcome.values())
@@ -52,6 +53,10 @@ final class HttpMetrics {
         slowDecisions = Counter.builder("interlock.http.slow.decisions")
                 .description("Commands and dispatches that were answered after more than 250 ms")
                 .register(registry);
+        copies = Counter.builder("interlock.http.request.copies")
+                .description(
+                        "Copies of requests to the leader, which no other HTTP metric counts; 429 means not needed")
+                .withRegistry(registry);
         latencies = Timer.builder("interlock.http.request.duration")
                 .description("Time from the request's header to its response")
                 .serviceLevelObjectives(LATENCY_BUCKETS)
@@ -65,6 +70,10 @@ final class HttpMetrics {
         } else if (status == 429) {
             overloadResponses.increment();
         }
+    }
+
+    void recordCopy(int status) {
+        copies.withTag("status", Integer.toString(status)).increment();
     }
 
     void recordResponse(Route route, int status, long durationNs, @Nullable Object reply) {

@@ -72,7 +72,8 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             if (path.startsWith("/v1/")) {
                 // A console calls other replicas. Browsers never add a bearer token by themselves, so any origin is
                 // safe.
-                response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+                response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                        .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, ApiHeaders.ROLE);
             }
             routeRequest(request, path, reservation);
         } catch (RuntimeException e) {
@@ -109,7 +110,9 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         }
         request.response()
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, methods)
-                .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, last-event-id")
+                .putHeader(
+                        HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
+                        "authorization, content-type, last-event-id, " + ApiHeaders.COPY)
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
                 .setStatusCode(204);
         reservation.endResponse(0, 0, request.response()::end);
@@ -153,6 +156,11 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 .whenCompleteAsync(
                         (reply, error) -> {
                             HttpServerResponse response = request.response();
+                            boolean isCopy = Exchange.isCopy(request);
+                            if (isCopy && !response.headWritten()) {
+                                // A copy may have waited for the election of this replica.
+                                response.putHeader(ApiHeaders.ROLE, roleSupplier.get());
+                            }
                             if (error != null) {
                                 discardBody(request);
                                 sendProblem(request, reservation, error);
@@ -161,7 +169,11 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                             } else {
                                 sendReply(identifyClient(request, authorized.join()), request, reservation, reply);
                             }
-                            metrics.recordResponse(route, response.getStatusCode(), timer.stopTimer(), reply);
+                            if (isCopy) {
+                                metrics.recordCopy(response.getStatusCode());
+                            } else {
+                                metrics.recordResponse(route, response.getStatusCode(), timer.stopTimer(), reply);
+                            }
                         },
                         eventLoop);
     }
@@ -276,7 +288,9 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             return;
         }
         Content content = prepareProblem(response, error);
-        metrics.recordProblem(response.getStatusCode());
+        if (!Exchange.isCopy(request) || response.getStatusCode() != 429) {
+            metrics.recordProblem(response.getStatusCode());
+        }
         int byteCount = content.body().length();
         reservation.endResponse(byteCount, byteCount, () -> sendContent(response, content));
     }
