@@ -1,16 +1,16 @@
 # replication-145: A removed replica that still votes loses its disk, and the others cannot recover
 
-**Found by** `RandomFaultsTest` with 3,000 more seeds of each kind: seed 201367 with changes of members. It is open.
+**Found by** `RandomFaultsTest` with 3,000 more seeds of each kind: seed 201367 with changes of members.
 
 **How it showed.** The removal of a replica was committed, but it was still a voter. It restarted with an empty disk, the others needed a
 recovery quorum, and no leader was elected. It was not run on a real cluster.
 
 **Cause.** By reading: `Quorums.hasBadDisk` counts an empty disk only at the registered address, and a removal deletes that address.
 
-**Not tried.** The address would have to be kept until the voter has left the configuration, also in snapshots. Counting an empty disk at any
-address would bring back [replication-110](replication-110-restore-lets-old-host-lower-quorum.md). Until then, force recovery.
+**Fix.** `ClusterState` keeps the address until the replica has left the configuration, and snapshot files end with such addresses. Counting an empty disk at any
+address would bring back [replication-110](replication-110-restore-lets-old-host-lower-quorum.md).
 
-**Test.** `DegradedReplicaTest.recoversWhileARemovedReplicaStillVotes` is the expected failure, and passes if the disk is kept.
+**Test.** `DegradedReplicaTest.recoversWhileARemovedReplicaStillVotes`. After the [faster takeover](../leader-takeover.md) had changed the timing, seed 19 showed it too.
 
 **Other seeds.** In 200040, 200664, 200721, 200848, 201024 and 201874, one change of members stayed pending for the 2 s in which the test adds
 the removed replicas again, so its other requests were refused. All six passed in a copy of the test that retries for longer. The delay of

@@ -60,12 +60,7 @@ class DegradedReplicaTest {
         List.of("r1", "r2", "r3").forEach(cluster::startReplica);
         cluster.runForMs(10_000);
 
-        Runnable assertion = () -> assertThat(cluster.findLeader()).isPresent();
-        if (isDiskEmpty) {
-            KnownBugs.expectFailure("replication-145", assertion);
-        } else {
-            assertion.run();
-        }
+        assertThat(cluster.findLeader()).isPresent();
     }
 
     @Test

@@ -150,7 +150,9 @@ final class Quorums {
         }
         PeerState state = peer.getState();
         // A replaced host proves nothing about the disk of its successor.
-        if (!network.isAtRegisteredAddress(peer)) {
+        if (!network.isAtRegisteredAddress(peer)
+                && !peer.hasAddress(
+                        raft.getLog().getCluster().removedAddresses().get(member.replicaId()))) {
             return false;
         }
         return !state.hasBeenVoter()

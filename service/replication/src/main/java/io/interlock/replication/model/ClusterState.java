@@ -10,9 +10,19 @@ import java.util.TreeMap;
  *
  * @param addresses the registered replicas; the leader changes {@code membership} until it matches them
  * @param bootNonces the last confirmed boot nonce of each replica, which a removal keeps; 0 if it never started
+ * @param removedAddresses the last addresses of the removed replicas that are still in {@code membership}
  */
-public record ClusterState(Membership membership, Map<String, String> addresses, Map<String, Long> bootNonces) {
+public record ClusterState(
+        Membership membership,
+        Map<String, String> addresses,
+        Map<String, Long> bootNonces,
+        Map<String, String> removedAddresses) {
+    public ClusterState(Membership membership, Map<String, String> addresses, Map<String, Long> bootNonces) {
+        this(membership, addresses, bootNonces, Map.of());
+    }
+
     public ClusterState {
+        removedAddresses = Collections.unmodifiableMap(new TreeMap<>(removedAddresses));
         addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
         bootNonces = Collections.unmodifiableMap(new TreeMap<>(bootNonces));
     }
@@ -35,7 +45,15 @@ public record ClusterState(Membership membership, Map<String, String> addresses,
                 newAddresses.put(change.replicaId(), change.address());
             }
         }
-        return new ClusterState(operation instanceof Membership next ? next : membership, newAddresses, newBootNonces);
+        Membership newMembership = operation instanceof Membership next ? next : membership;
+        Map<String, String> newRemovedAddresses = new TreeMap<>();
+        for (MemberId member : newMembership.listMembers()) {
+            String address = addresses.getOrDefault(member.replicaId(), removedAddresses.get(member.replicaId()));
+            if (address != null && !newAddresses.containsKey(member.replicaId())) {
+                newRemovedAddresses.put(member.replicaId(), address);
+            }
+        }
+        return new ClusterState(newMembership, newAddresses, newBootNonces, newRemovedAddresses);
     }
 
     public boolean isBootConfirmed(String replicaId, long bootNonce) {

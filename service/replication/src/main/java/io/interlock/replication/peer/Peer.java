@@ -73,7 +73,7 @@ public final class Peer {
         return memberId;
     }
 
-    boolean hasAddress(@Nullable String address) {
+    public boolean hasAddress(@Nullable String address) {
         return configuredAddress.equals(address) || dialedAddresses.contains(address);
     }
 

@@ -3,9 +3,11 @@ package io.interlock.replication.storage;
 import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.Decoder;
 import io.interlock.replication.model.Encoder;
+import io.interlock.replication.model.Membership;
 import io.interlock.replication.model.Snapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Keeps the newest snapshot in one file. Its methods block and are thread-safe. */
 public final class SnapshotStore {
@@ -55,9 +57,7 @@ public final class SnapshotStore {
         byte[] applicationState = snapshot.applicationState();
         Encoder body = Frames.startFirstBody();
         body.writeLong(snapshot.index()).writeInt(snapshot.term()).writeMembership(cluster.membership());
-        body.writeList(
-                cluster.addresses().entrySet(),
-                address -> body.writeString(address.getKey()).writeString(address.getValue()));
+        writeAddresses(body, cluster.addresses());
         body.writeList(
                 cluster.bootNonces().entrySet(),
                 nonce -> body.writeString(nonce.getKey()).writeLong(nonce.getValue()));
@@ -65,18 +65,35 @@ public final class SnapshotStore {
         if (applicationState != null) {
             body.writeBytes(applicationState);
         }
+        if (!cluster.removedAddresses().isEmpty()) { // Release 4.0.0 ignores the remaining bytes.
+            writeAddresses(body, cluster.removedAddresses());
+        }
         return Frames.encodeFrame(body.toByteArray(), 0, Frames.NO_SALT);
     }
 
     /** Verifies and decodes {@code file}; {@code name} identifies it in error messages. */
     public static Snapshot decodeSnapshot(String name, byte[] file) throws IOException {
         Decoder body = Frames.openFirstBody(name, file);
+        long index = body.readIndex();
+        int term = body.readInt();
+        Membership membership = body.readMembership();
+        Map<String, String> addresses = body.readMap(body::readString);
+        Map<String, Long> bootNonces = body.readMap(body::readLong);
+        byte[] partialEntry = body.readBytes();
+        byte[] applicationState = body.readBoolean() ? body.readBytes() : null;
+        Map<String, String> removedAddresses = body.hasRemaining() ? body.readMap(body::readString) : Map.of();
         return new Snapshot(
-                body.readIndex(),
-                body.readInt(),
-                new ClusterState(body.readMembership(), body.readMap(body::readString), body.readMap(body::readLong)),
-                body.readBytes(),
-                body.readBoolean() ? body.readBytes() : null);
+                index,
+                term,
+                new ClusterState(membership, addresses, bootNonces, removedAddresses),
+                partialEntry,
+                applicationState);
+    }
+
+    private static void writeAddresses(Encoder body, Map<String, String> addresses) {
+        body.writeList(
+                addresses.entrySet(),
+                address -> body.writeString(address.getKey()).writeString(address.getValue()));
     }
 
     private static String formatName(long index) {
