@@ -66,3 +66,11 @@ tests:
         exp_samples:
           - {labels: '{alertname="InterlockNoQuorum"}', value: 1}
           - {labels: '{alertname="InterlockReplicaNotReady", instance="r1"}', value: 1}
+  - name: a certificate that expires in 30 days and 10 minutes
+    interval: 1m
+    input_series:
+      - *ready
+      - {series: 'interlock_certificate_expiry_timestamp_seconds{job="interlock-gateway", instance="g1"}', values: 2592600+0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="InterlockCertificateExpiring", instance="g1"}', value: 1}]}

@@ -79,3 +79,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has under 10% free disk space. A full disk stops the replica."
+      - alert: InterlockCertificateExpiring
+        expr: interlock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} or of one of its peers expires within 30 days. Its log names it."

@@ -61,7 +61,7 @@ public final class Gateway implements AutoCloseable {
         EventLoop uplinkLoop = environment.uplinkLoop();
         Iec104Configuration iec104 = configuration.iec104();
         List<Outstation> outstations =
-                iec104 == null ? List.of() : iec104.loadOutstations(environment.network()::resolveAddress);
+                iec104 == null ? List.of() : iec104.loadOutstations(environment.network()::resolveAddresses);
         Uplink uplink = new Uplink(
                 uplinkLoop,
                 queue,

@@ -1,14 +1,17 @@
 package io.interlock.gateway;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.metrics.MetricsEndpoint;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Cancellable;
+import io.interlock.transport.CertificateMonitor;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
+import io.interlock.transport.ListenAddressCheck;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
-import io.interlock.transport.Network;
 import io.interlock.transport.TlsFiles;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -17,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -41,7 +45,13 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     private void startComponents(GatewayConfiguration configuration) {
-        Network network = NettyNetwork.createWithTls(
+        ListenAddressCheck.findLoopbackName(
+                        Map.of("stationAddress", configuration.stationAddress()),
+                        configuration.replicas().values())
+                .ifPresent(cause -> {
+                    throw new InvalidInputException(cause);
+                });
+        NettyNetwork network = NettyNetwork.createWithTls(
                 TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.GATEWAY, configuration.id())));
         List<EventLoop> stationLoops = IntStream.rangeClosed(
                         1, configuration.getTuning().getEventLoopCount())
@@ -56,6 +66,11 @@ public final class GatewayProcess implements AutoCloseable {
                 new SecureRandom(),
                 InstantSource.system(),
                 registry);
+        CertificateMonitor certificates = network.monitorCertificates();
+        resources.add(certificates.startChecks(environment.uplinkLoop()));
+        Gauge.builder(CertificateMonitor.METRIC_NAME, certificates::getFirstExpirySeconds)
+                .description(CertificateMonitor.METRIC_DESCRIPTION)
+                .register(registry);
         resources.add(new Gateway(configuration, environment)::close);
         if (configuration.metricsAddress() != null) {
             new JvmMemoryMetrics().bindTo(registry);

@@ -81,7 +81,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
                 null,
                 null);
 
-        assertThatThrownBy(() -> configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddress))
+        assertThatThrownBy(() -> configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddresses))
                 .hasMessageContaining("stations 'A' and 'B'");
     }
 

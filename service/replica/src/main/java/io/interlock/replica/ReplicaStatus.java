@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastLogIndex the index of the last log entry, which has {@code lastLogTerm} and may not be applied
  * @param ready whether the replica has a quorum, votes, and holds the complete archive
  * @param hasQuorum whether its state is provably recent
- * @param detail why it is not ready, the start-up task that is still running, or empty
+ * @param detail why it is not ready, the start-up task that is still running, a warning, or empty
  * @param stateAgeMs an upper bound on the age of its last applied entry, or null if none is known
  * @param verificationMismatchCount the logged decisions that this process checked again with another result
  * @param formatLevel the format level that the cluster writes

@@ -36,6 +36,9 @@ public interface ReplicatedLog {
      */
     void sendMessage(String replicaId, byte[] payload);
 
+    /** Returns a count that grows with each 64 KiB that arrive of a larger message. Thread-safe. */
+    long getReceivedChunkCount();
+
     /** Returns a recent status. Thread-safe. */
     ReplicationStatus getStatus();
 

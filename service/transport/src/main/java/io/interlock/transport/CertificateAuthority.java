@@ -74,7 +74,7 @@ public final class CertificateAuthority {
         try {
             KeyPair keys = generateKeyPair();
             X500Name name = new X500Name("CN=Interlock CA " + UUID.randomUUID());
-            X509v3CertificateBuilder builder = createBuilder(name, name, keys)
+            X509v3CertificateBuilder builder = createBuilder(name, name, keys, VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             return new CertificateAuthority(signCertificate(builder, keys, keys.getPrivate()));
@@ -89,6 +89,10 @@ public final class CertificateAuthority {
 
     /** Issues a certificate for {@code identity} that is also valid for HTTPS on the names or addresses in {@code hosts}. */
     public Credentials issueCertificate(Identity identity, List<String> hosts) {
+        return issueCertificate(identity, hosts, VALIDITY);
+    }
+
+    Credentials issueCertificate(Identity identity, List<String> hosts, Duration validity) {
         List<GeneralName> names = new ArrayList<>();
         names.add(new GeneralName(GeneralName.uniformResourceIdentifier, identity.toUri()));
         hosts.forEach(host -> names.add(
@@ -98,7 +102,8 @@ public final class CertificateAuthority {
             X509v3CertificateBuilder builder = createBuilder(
                             certificate.getSubject(),
                             new X500Name("CN=Interlock " + identity.role().getLabel()),
-                            keys)
+                            keys,
+                            validity)
                     .addExtension(
                             Extension.authorityKeyIdentifier,
                             false,
@@ -136,13 +141,14 @@ public final class CertificateAuthority {
     }
 
     @SuppressWarnings("JavaUtilDate") // Bouncy Castle's builder takes Date.
-    private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys)
+    private static X509v3CertificateBuilder createBuilder(
+            X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
             throws IOException, GeneralSecurityException {
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, RANDOM),
                         Date.from(NOT_BEFORE),
-                        Date.from(Instant.now().plus(VALIDITY)),
+                        Date.from(Instant.now().plus(validity)),
                         subject,
                         keys.getPublic())
                 .addExtension(

@@ -10,7 +10,6 @@ import java.util.Map;
  */
 final class HandshakeLimiter {
     static final int MAX_PENDING_HANDSHAKES = 1_024;
-    private static final int MAX_TOTAL_PENDING_HANDSHAKES = 4_096;
     private static final int SHORT_CONNECTION_BURST = 1_000;
     private static final int SHORT_CONNECTIONS_PER_SECOND = 50;
     private static final long SHORT_CONNECTION_NS = 15_000_000_000L;
@@ -18,13 +17,18 @@ final class HandshakeLimiter {
     private final TokenBuckets<InetAddress> shortConnections =
             new TokenBuckets<>(SHORT_CONNECTIONS_PER_SECOND, SHORT_CONNECTION_BURST);
     private final Map<InetAddress, Integer> pendingCountByAddress = new HashMap<>();
+    private final int maxPendingCount;
     private int pendingCount;
+
+    HandshakeLimiter(int maxPendingCount) {
+        this.maxPendingCount = maxPendingCount;
+    }
 
     /** Returns whether a handshake may start. The caller must then call {@link #finishHandshake} once. */
     synchronized boolean tryStartHandshake(InetAddress address, long nowNs) {
         // An address gets at most half of what the others leave.
         boolean isAllowed = pendingCountByAddress.getOrDefault(address, 0)
-                        < Math.min(MAX_PENDING_HANDSHAKES, MAX_TOTAL_PENDING_HANDSHAKES - pendingCount)
+                        < Math.min(MAX_PENDING_HANDSHAKES, maxPendingCount - pendingCount)
                 && shortConnections.hasToken(address, nowNs);
         if (isAllowed) {
             pendingCount++;

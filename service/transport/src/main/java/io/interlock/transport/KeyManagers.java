@@ -40,7 +40,7 @@ final class KeyManagers {
         return factory;
     }
 
-    private static Certificate[] readChain(Path file) throws IOException, GeneralSecurityException {
+    static Certificate[] readChain(Path file) throws IOException, GeneralSecurityException {
         try (InputStream input = Files.newInputStream(file)) {
             Certificate[] chain = CertificateFactory.getInstance("X.509")
                     .generateCertificates(input)

@@ -1,6 +1,7 @@
 package io.interlock.transport;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -53,6 +54,7 @@ final class MutualTls {
             "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
 
     private final TlsFiles files;
+    private final CertificateMonitor certificates;
     private final SslContext serverContext;
     private final SslContext clientContext;
     private final KeyManagerFactory keyManager;
@@ -68,7 +70,8 @@ final class MutualTls {
             List<String> additionalCipherSuites,
             @Nullable Path foreignAuthority) {}
 
-    MutualTls(TlsFiles files, String... protocols) {
+    MutualTls(TlsFiles files, CertificateMonitor certificates, String... protocols) {
+        this.certificates = certificates;
         this.files = files;
         foreignName = null;
         clientContexts = new ConcurrentHashMap<>();
@@ -90,6 +93,7 @@ final class MutualTls {
     private MutualTls(MutualTls original, DialOptions options) {
         DialOptions.ForeignCertificate foreign = options.foreignCertificate();
         files = original.files;
+        certificates = original.certificates;
         keyManager = original.keyManager;
         serverContext = original.serverContext;
         clientContexts = original.clientContexts;
@@ -129,7 +133,12 @@ final class MutualTls {
     }
 
     MutualTls selectProtocols(String... protocols) {
-        return new MutualTls(files, protocols);
+        return new MutualTls(files, certificates, protocols);
+    }
+
+    CertificateMonitor monitorCertificates() {
+        certificates.addOwnFiles(files);
+        return certificates;
     }
 
     private static SslContext buildContext(SslContextBuilder builder, TlsFiles files, String[] protocols)
@@ -148,6 +157,11 @@ final class MutualTls {
                 : (expectedPeer == null ? serverContext : clientContext)
                         .newHandler(allocator, dialsReplica ? REPLICA_HANDSHAKE_EXECUTOR : HANDSHAKE_EXECUTOR);
         handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+        var unused = handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.getNow() instanceof Channel channel) {
+                certificates.addPeer(channel, handler.engine().getSession(), expectedPeer);
+            }
+        });
         return handler;
     }
 

@@ -2,6 +2,7 @@ package io.interlock.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
@@ -9,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private static final long MIN_SEND_QUEUE_LIMIT_BYTES = 1 << 20;
     private static final int MAX_HEADER_BYTES = 5;
 
+    /** Health checks repeat for ever. */
+    private static final LogThrottle<InetAddress> REJECTIONS = new LogThrottle<>(Duration.ofMinutes(10));
+
     private final Channel channel;
     private final Framing framing;
     private final ConnectionHandler handler;
@@ -33,6 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     private @Nullable Identity peer;
     private @Nullable String closeReason;
+    private boolean hasReceivedBytes;
     private boolean wasOpened;
     private boolean isFlushScheduled;
 
@@ -143,6 +149,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
+    /** Returns a handler for the head of the pipeline. A TCP health check sends no byte, and is no failed handshake. */
+    ChannelHandler createFirstByteObserver() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                hasReceivedBytes = true;
+                context.pipeline().remove(this);
+                context.fireChannelRead(bytes);
+            }
+        };
+    }
+
     void notifyReadable() {
         if (closeReason != null || !wasOpened) {
             return;
@@ -189,7 +207,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         closeReason = reason;
         if (wasOpened || expectedPeer != null) {
             NettyEventLoop.runTask(() -> handler.onClose(reason));
-        } else {
+        } else if (hasReceivedBytes && REJECTIONS.tryLog(getRemoteAddress(), System.nanoTime())) {
             LOGGER.warn("Rejected a connection from {}: {}", channel.remoteAddress(), reason);
         }
     }

@@ -12,17 +12,21 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections on {@link NettyEventLoop}s. */
@@ -31,9 +35,10 @@ public final class NettyNetwork implements Network {
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
     private static final WriteBufferWaterMark SEND_WATERMARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
 
-    /** Name lookups block, so they never run on an event loop. */
-    private static final Executor RESOLVER =
-            Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
+    /** A station whose name takes longer must not delay the start of the others. */
+    private static final long START_UP_LOOKUP_TIMEOUT_MS = 3_000;
+
+    private static final HostResolver RESOLVER = new HostResolver(Addresses::resolve);
 
     private static final NettyEventLoop ACCEPTOR = new NettyEventLoop("acceptor");
 
@@ -59,7 +64,12 @@ public final class NettyNetwork implements Network {
     }
 
     public static NettyNetwork createWithTls(TlsFiles files) {
-        return new NettyNetwork(new MutualTls(files, "TLSv1.3"));
+        return new NettyNetwork(new MutualTls(files, new CertificateMonitor(), "TLSv1.3"));
+    }
+
+    /** Returns the monitor of this network's certificates and of its peers'. Requires TLS. */
+    public CertificateMonitor monitorCertificates() {
+        return Objects.requireNonNull(tls).monitorCertificates();
     }
 
     /** For IEC 104 stations that have no TLS. Peers are not authenticated. */
@@ -74,7 +84,8 @@ public final class NettyNetwork implements Network {
             Framing framing,
             Function<EventLoop, ConnectionHandler> handlerFactory) {
         var distributor = new ChannelInboundHandlerAdapter() {
-            private final HandshakeLimiter limiter = new HandshakeLimiter();
+            private final HandshakeLimiter limiter =
+                    new HandshakeLimiter(DescriptorBudget.PENDING_HANDSHAKES.getLimit());
             private int acceptedCount;
 
             @Override
@@ -113,8 +124,7 @@ public final class NettyNetwork implements Network {
         if (dialOptions != null) {
             SocketTransport.SELECTED.retransmissionLimiter().accept(bootstrap, dialOptions.maxRetransmissionMs());
         }
-        RESOLVER.execute(() -> {
-            InetSocketAddress resolvedAddress = Addresses.resolve(unresolvedAddress);
+        RESOLVER.resolveAddress(unresolvedAddress).thenAccept(resolvedAddress -> {
             ConnectRace race = new ConnectRace(
                     bootstrap,
                     resolvedAddress,
@@ -126,8 +136,22 @@ public final class NettyNetwork implements Network {
     }
 
     @Override
-    public String resolveAddress(String address) {
-        InetSocketAddress resolved = Addresses.resolve(Addresses.parse(address));
+    public Map<String, String> resolveAddresses(Collection<String> addresses) {
+        Map<String, CompletableFuture<InetSocketAddress>> lookups = new HashMap<>();
+        for (String address : addresses) {
+            InetSocketAddress unresolved = Addresses.parse(address);
+            lookups.put(
+                    address,
+                    RESOLVER.resolveAddress(unresolved)
+                            .completeOnTimeout(unresolved, START_UP_LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+        }
+        return lookups.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        lookup -> formatAddress(lookup.getValue().join())));
+    }
+
+    private static String formatAddress(InetSocketAddress resolved) {
         String host = resolved.isUnresolved()
                 ? resolved.getHostString().toLowerCase(Locale.ROOT)
                 : resolved.getAddress().getHostAddress();
@@ -183,6 +207,7 @@ public final class NettyNetwork implements Network {
                 config.setOption(SocketTransport.SELECTED.keepAliveIdleOption(), KEEPALIVE_INTERVAL_SECONDS);
                 config.setOption(SocketTransport.SELECTED.keepAliveIntervalOption(), KEEPALIVE_INTERVAL_SECONDS);
                 if (tls != null) {
+                    channel.pipeline().addLast(connection.createFirstByteObserver());
                     channel.pipeline().addLast(tls.createHandler(channel.alloc(), expectedPeer));
                 }
                 channel.pipeline().addLast(new FrameDecoder(framing), connection);

@@ -1,8 +1,11 @@
 package io.interlock.transport;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Creates framed, ordered connections under one identity. Handlers run on the {@code loop} that the caller passes. */
 public interface Network {
@@ -29,9 +32,9 @@ public interface Network {
      */
     void connect(EventLoop loop, String address, Identity expectedPeer, Framing framing, ConnectionHandler handler);
 
-    /** Returns a form of {@code address} that is equal for all names of one socket. May block for a name lookup. */
-    default String resolveAddress(String address) {
-        return address;
+    /** Maps each of {@code addresses} to a form that is equal for all names of one socket. May block for a few seconds. */
+    default Map<String, String> resolveAddresses(Collection<String> addresses) {
+        return addresses.stream().distinct().collect(Collectors.toMap(address -> address, address -> address));
     }
 
     /** Returns a network with the same identity whose {@link #connect} applies {@code options}. */

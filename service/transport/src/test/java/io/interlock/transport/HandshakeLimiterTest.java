@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class HandshakeLimiterTest {
     private static final InetAddress ADDRESS = InetAddress.getLoopbackAddress();
-    private final HandshakeLimiter limiter = new HandshakeLimiter();
+    private final HandshakeLimiter limiter = new HandshakeLimiter(4_096);
 
     @Test
     void limitsShortConnectionsOfOneAddressOnly() throws UnknownHostException {

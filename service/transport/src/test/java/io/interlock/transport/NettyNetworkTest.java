@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -88,6 +90,28 @@ class NettyNetworkTest {
                 .withDialOptions(new DialOptions(2_000, 8_000, true, List.of(), null))
                 .connect(loop, address, GATEWAY, FRAMING, client);
         assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
+    }
+
+    @Test
+    void warnsOfTheFirstExpiryAmongItsOwnAndItsPeersCertificates() throws Exception {
+        listener.cancel();
+        listener = NettyNetwork.createWithTls(certificates.writeExpiringFiles(GATEWAY, Duration.ofDays(29)))
+                .listen(loop, address, FRAMING, () -> server);
+        NettyNetwork network =
+                NettyNetwork.createWithTls(certificates.writeExpiringFiles(STATION, Duration.ofDays(31)));
+        CertificateMonitor monitor = network.monitorCertificates();
+        monitor.checkExpiry(Instant.now());
+        assertThat(monitor.getWarning()).isEmpty();
+
+        network.selectProtocols("TLSv1.3").connect(loop, address, GATEWAY, FRAMING, client);
+        assertThat(client.takeEvent()).startsWith("open");
+        monitor.checkExpiry(Instant.now());
+        assertThat(monitor.getWarning()).startsWith("a certificate of gateway g1 expires at");
+
+        loop.execute(() -> client.connection.close("done"));
+        assertThat(client.takeEvent()).startsWith("close");
+        monitor.checkExpiry(Instant.now().plus(Duration.ofDays(32)));
+        assertThat(monitor.getWarning()).contains(directory + "/station-", "expired at");
     }
 
     @Test

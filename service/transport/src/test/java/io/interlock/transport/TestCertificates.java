@@ -3,6 +3,7 @@ package io.interlock.transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** Issues certificates of a new authority into one TLS directory. */
@@ -17,6 +18,11 @@ public final class TestCertificates {
     /** Writes the files of {@code identity}. Its certificate is also valid for HTTPS on {@code hosts}. */
     public TlsFiles writeFiles(Identity identity, String... hosts) throws IOException {
         return writeFiles(identity, authority.issueCertificate(identity, List.of(hosts)));
+    }
+
+    /** Writes the files of {@code identity} with a certificate that expires after {@code validity}. */
+    public TlsFiles writeExpiringFiles(Identity identity, Duration validity) throws IOException {
+        return writeFiles(identity, authority.issueCertificate(identity, List.of(), validity));
     }
 
     /** Writes {@code credentials}, which another authority may have issued, as the files of {@code identity}. */

@@ -16,6 +16,7 @@ import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.protocol.codec.Gzip;
 import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.protocol.http.MemberAddress;
 import io.vertx.core.http.HttpMethod;
@@ -40,12 +41,17 @@ public final class Administration {
                 AdminChange.class);
     }
 
-    /** Uploads the content of a model file. The model becomes active when a second administrator approves. */
+    /** Compresses and uploads the content of a model file. The model becomes active when a second administrator approves. */
     public CompletableFuture<AdminChange> proposeModel(byte[] modelJson, String justification) {
         String uri = "/v1/model"
                 + encodeQuery(Map.of("requestId", caller.createRequestId(), "justification", justification));
         return caller.sendBytes(
-                HttpMethod.POST, uri, ApiHeaders.JSON, modelJson, RetryPolicy.AFTER_FAILURE, AdminChange.class);
+                HttpMethod.POST,
+                uri,
+                ApiHeaders.GZIP,
+                Gzip.compress(modelJson),
+                RetryPolicy.AFTER_FAILURE,
+                AdminChange.class);
     }
 
     public CompletableFuture<ModelDefinition> getProposedModel(String changeId) {

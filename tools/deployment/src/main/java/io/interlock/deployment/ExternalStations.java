@@ -38,7 +38,7 @@ public record ExternalStations(ObjectNode content, PointList pointList) {
                     configuration.proxy());
         }
         List<ConfiguredStation> stations =
-                configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddress).stream()
+                configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddresses).stream()
                         .flatMap(outstation -> outstation.stations().stream())
                         .toList();
         PointList pointList = new PointList(new LinkedHashMap<>());

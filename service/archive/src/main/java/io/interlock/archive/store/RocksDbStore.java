@@ -64,6 +64,8 @@ public final class RocksDbStore implements KeyValueStore {
         private static final SstPartitionerFactory KEY_SPACE_PARTITIONER = new SstPartitionerFixedPrefixFactory(1);
     }
 
+    private static volatile int maxOpenFiles = 512;
+
     private final Path directory;
     private final boolean isReadOnly;
     private final Options options = new Options()
@@ -79,7 +81,7 @@ public final class RocksDbStore implements KeyValueStore {
             .setMemtableWholeKeyFiltering(true)
             .setBytesPerSync(WRITEBACK_BYTES)
             .setWalBytesPerSync(WRITEBACK_BYTES)
-            .setMaxOpenFiles(512)
+            .setMaxOpenFiles(maxOpenFiles)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(3);
     /** A native call on a closed database would crash the process. */
@@ -101,6 +103,11 @@ public final class RocksDbStore implements KeyValueStore {
             this.blockBytes = blockBytes;
             this.compression = compression;
         }
+    }
+
+    /** Sets how many table files each store that is opened afterwards keeps open. */
+    public static void limitOpenFiles(int fileCount) {
+        maxOpenFiles = fileCount;
     }
 
     private RocksDbStore(Path directory, boolean isReadOnly, boolean isStrict, Access access) {

@@ -1,5 +1,6 @@
 package io.interlock.gateway.iec104;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.InvalidInputException;
@@ -15,7 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,15 +67,17 @@ public record Iec104Configuration(
     /**
      * Reads the point list, and groups the stations by the socket that their addresses name.
      *
-     * @param addressResolver see {@link io.interlock.transport.Network#resolveAddress}
+     * @param addressResolver see {@link io.interlock.transport.Network#resolveAddresses}
      * @throws InvalidInputException if the point list is invalid, or stations on one address conflict
      */
-    public List<Outstation> loadOutstations(UnaryOperator<String> addressResolver) {
+    public List<Outstation> loadOutstations(Function<List<String>, Map<String, String>> addressResolver) {
         PointList points = PointListCsv.readFile(pointList);
         Map<String, List<ConfiguredStation>> stationsByAddress = new LinkedHashMap<>();
+        Map<String, String> sockets = addressResolver.apply(
+                stations.stream().map(Iec104Station::address).toList());
         for (Iec104Station station : stations) {
             stationsByAddress
-                    .computeIfAbsent(addressResolver.apply(station.address()), address -> new ArrayList<>())
+                    .computeIfAbsent(requireNonNull(sockets.get(station.address())), address -> new ArrayList<>())
                     .add(new ConfiguredStation(
                             station, points.getStation(station.station()).points()));
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.interlock.transport.DescriptorBudget;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,13 @@ import java.net.InetSocketAddress;
 
 /** Serves {@code /metrics} in the Prometheus text format, off the event loops. */
 public final class MetricsEndpoint implements AutoCloseable {
+    static {
+        // Without a limit, idle clients could take the file descriptors that the stations need.
+        System.getProperties()
+                .putIfAbsent(
+                        "jdk.httpserver.maxConnections", String.valueOf(DescriptorBudget.HTTP_CONNECTIONS.getLimit()));
+    }
+
     private final HttpServer server;
 
     public MetricsEndpoint(InetSocketAddress address, PrometheusMeterRegistry registry) {
@@ -29,8 +37,11 @@ public final class MetricsEndpoint implements AutoCloseable {
         try (exchange) {
             byte[] body = registry.scrape().getBytes(UTF_8);
             exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
-            exchange.getResponseBody().write(body);
+            boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, hasBody ? body.length : -1);
+            if (hasBody) {
+                exchange.getResponseBody().write(body);
+            }
         }
     }
 

@@ -5,12 +5,9 @@ import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Sha256;
 import io.interlock.core.model.ModelDefinition;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 
 /** Converts a model to and from its form in the log: {@link BinaryCodec}, then gzip, then Base64. */
 public final class ModelCodec {
@@ -18,13 +15,7 @@ public final class ModelCodec {
 
     public static EncodedModel encodeModel(ModelDefinition model) {
         byte[] bytes = BinaryCodec.encode(model.requireKilovolts());
-        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-            output.write(bytes);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return new EncodedModel(Sha256.computeHex(bytes), Base64.getEncoder().encodeToString(compressed.toByteArray()));
+        return new EncodedModel(Sha256.computeHex(bytes), Base64.getEncoder().encodeToString(Gzip.compress(bytes)));
     }
 
     public static ModelDefinition decodeModel(EncodedModel model) {

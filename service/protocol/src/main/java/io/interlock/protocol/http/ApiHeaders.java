@@ -10,6 +10,7 @@ public final class ApiHeaders {
 
     public static final String JSON = "application/json";
     public static final String CSV = "text/csv";
+    public static final String GZIP = "application/gzip";
 
     private ApiHeaders() {}
 }

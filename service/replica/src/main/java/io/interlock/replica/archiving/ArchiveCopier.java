@@ -12,6 +12,7 @@ import io.interlock.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,11 +25,15 @@ public final class ArchiveCopier {
     private static final long MIN_RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
     private static final long MAX_RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(60_000);
 
+    /** How long a response that has begun to arrive may stall. It covers the next 64 KiB at 150 kbit/s. */
+    private static final long STALL_TIMEOUT_NS = MILLISECONDS.toNanos(4_000);
+
     private final EventLoop loop;
     private final Executor backgroundExecutor;
     private final Archive archive;
     private final PeerChannel peers;
     private final Supplier<List<String>> peerIds;
+    private final LongSupplier receivedChunkCount;
 
     private CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
     private @Nullable Cancellable responseTimeout;
@@ -45,12 +50,14 @@ public final class ArchiveCopier {
             Executor backgroundExecutor,
             Archive archive,
             PeerChannel peers,
-            Supplier<List<String>> peerIds) {
+            Supplier<List<String>> peerIds,
+            LongSupplier receivedChunkCount) {
         this.loop = loop;
         this.backgroundExecutor = backgroundExecutor;
         this.archive = archive;
         this.peers = peers;
         this.peerIds = peerIds;
+        this.receivedChunkCount = receivedChunkCount;
     }
 
     /** Returns a future that completes on the loop once the archive reaches {@code networkVersion}. */
@@ -122,15 +129,25 @@ public final class ArchiveCopier {
             completion.complete(null);
             return;
         }
-        responseTimeout = loop.schedule(responseTimeoutNs, () -> {
-            sourceIndex++;
-            requestChunk();
-        });
+        scheduleRetry(responseTimeoutNs);
         List<String> sources = peerIds.get();
         if (!sources.isEmpty()) {
             peers.sendMessage(
                     sources.get(Math.floorMod(sourceIndex, sources.size())),
                     new ArchiveRequest(archive.getLastVersion(), salvager.targetVersion()));
         }
+    }
+
+    /** A retry while a response is arriving would only take its bandwidth. */
+    private void scheduleRetry(long delayNs) {
+        long initialChunkCount = receivedChunkCount.getAsLong();
+        responseTimeout = loop.schedule(delayNs, () -> {
+            if (receivedChunkCount.getAsLong() == initialChunkCount) {
+                sourceIndex++;
+                requestChunk();
+            } else {
+                scheduleRetry(STALL_TIMEOUT_NS);
+            }
+        });
     }
 }

@@ -42,6 +42,7 @@ public final class StatusTracker implements CommitListener {
 
     private volatile StateAge stateAge = new StateAge(0, 0, 0, null);
     private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
+    private volatile Supplier<String> warningSource = () -> "";
     private volatile boolean isWarmingUp;
     private volatile boolean isVerifyingArchive;
 
@@ -185,7 +186,7 @@ public final class StatusTracker implements CommitListener {
                 replication.lastIndex(),
                 unreadiness.isEmpty() && (startUpTask.isEmpty() || hasSeenOutage),
                 hasQuorum,
-                Stream.of(unreadiness, startUpTask, replication.detail())
+                Stream.of(unreadiness, startUpTask, replication.detail(), warningSource.get())
                         .filter(detail -> !detail.isEmpty())
                         .findFirst()
                         .orElse(""),
@@ -203,6 +204,10 @@ public final class StatusTracker implements CommitListener {
                         ? peerLevels.listUpgradeBlockers(
                                 replication, environment.stateLoop().getMonotonicTimeNs())
                         : List.of());
+    }
+
+    public void setWarningSource(Supplier<String> source) {
+        warningSource = source;
     }
 
     public void setWarmingUp(boolean isWarmingUp) {

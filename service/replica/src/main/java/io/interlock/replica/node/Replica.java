@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,7 +102,12 @@ public final class Replica implements LogListener {
                 replicaId, loop, this::sendMessage, bounds, environment.random().nextLong());
         executor = new OperationExecutor(context);
         archiveCopier = new ArchiveCopier(
-                loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
+                loop,
+                environment.backgroundExecutor(),
+                environment.archive(),
+                this::sendMessage,
+                this::listPeerIds,
+                environment.log()::getReceivedChunkCount);
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(loop, environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, peerLevels, context.metrics());
@@ -137,6 +143,11 @@ public final class Replica implements LogListener {
         replica.tasks.add(loop.schedulePeriodically(CONTEXT_REFRESH_INTERVAL_NS, replica::refreshContext));
         loop.execute(() -> environment.log().start(replica));
         return replica;
+    }
+
+    /** Sets the source of the status detail of a replica that has no other. */
+    public void setWarningSource(Supplier<String> source) {
+        statusTracker.setWarningSource(source);
     }
 
     /** While {@code isWarmingUp}, the replica answers requests, but is ready only after an outage. Thread-safe. */

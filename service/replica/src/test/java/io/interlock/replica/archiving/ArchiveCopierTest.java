@@ -27,16 +27,22 @@ class ArchiveCopierTest {
     private final Archive sourceArchive = new Archive(new MemoryStore());
     private final Archive targetArchive = new Archive(new MemoryStore());
     private final ArchiveCopier source =
-            new ArchiveCopier(process, process, sourceArchive, this::sendResponse, List::of);
+            new ArchiveCopier(process, process, sourceArchive, this::sendResponse, List::of, () -> 0);
     private final ArchiveCopier target = new ArchiveCopier(
             process,
             process,
             targetArchive,
             (replicaId, message) -> source.handleRequest("target", (ArchiveRequest) message),
-            () -> List.of("source"));
+            () -> List.of("source"),
+            () -> this.receivedPartCount);
     private long linkBusyUntilNs;
     private long chunkTransferNs = CHUNK_TRANSFER_NS;
     private boolean isLinkDown;
+    /** The parts of each response that the link reports before the whole. */
+    private int partCount;
+
+    private long receivedPartCount;
+    private int responseCount;
 
     @BeforeEach
     void fillSourceArchive() {
@@ -72,9 +78,25 @@ class ArchiveCopierTest {
         assertThat(targetArchive.getLastVersion()).isEqualTo(CHUNK_COUNT);
     }
 
+    /** 1 MiB takes 4 s at 2 Mbit/s. */
+    @Test
+    void sendsEachChunkOnceOverASlowLink() {
+        chunkTransferNs = SECONDS.toNanos(4);
+        partCount = 15;
+        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT, List.of());
+
+        assertThat(world.runUntil(copy::isDone, SECONDS.toNanos(600))).isTrue();
+        assertThat(responseCount).isEqualTo(CHUNK_COUNT);
+    }
+
     private void sendResponse(String unusedReplicaId, PeerMessage message) {
         if (isLinkDown) {
             return;
+        }
+        responseCount++;
+        for (int part = 1; part <= partCount; part++) {
+            long delayNs = Math.max(0, linkBusyUntilNs - world.getTimeNs()) + chunkTransferNs * part / (partCount + 1);
+            process.schedule(delayNs, () -> receivedPartCount++);
         }
         linkBusyUntilNs = Math.max(linkBusyUntilNs, world.getTimeNs()) + chunkTransferNs;
         process.schedule(linkBusyUntilNs - world.getTimeNs(), () -> target.handleResponse((ArchiveResponse) message));

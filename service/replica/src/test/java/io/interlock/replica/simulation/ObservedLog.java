@@ -62,6 +62,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     }
 
     @Override
+    public long getReceivedChunkCount() {
+        return log.getReceivedChunkCount();
+    }
+
+    @Override
     public ReplicationStatus getStatus() {
         return log.getStatus();
     }

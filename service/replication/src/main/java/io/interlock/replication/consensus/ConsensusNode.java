@@ -160,6 +160,10 @@ final class ConsensusNode implements PeerListener {
         return status;
     }
 
+    long getReceivedChunkCount() {
+        return network.getReceivedChunkCount();
+    }
+
     /** Runs {@code event}, reacts to a change of leader that it caused, and schedules a flush. */
     void handleEvent(Runnable event) {
         failures.runGuarded(FAILURE_CONTEXT, () -> {

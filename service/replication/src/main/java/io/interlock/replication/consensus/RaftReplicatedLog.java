@@ -84,6 +84,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public long getReceivedChunkCount() {
+        ConsensusNode runningNode = node;
+        return runningNode == null ? 0 : runningNode.getReceivedChunkCount();
+    }
+
+    @Override
     public ReplicationStatus getStatus() {
         ConsensusNode runningNode = node;
         if (runningNode != null && !failures.isStopped()) {

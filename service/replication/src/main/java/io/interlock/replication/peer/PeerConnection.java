@@ -160,6 +160,8 @@ final class PeerConnection implements ConnectionHandler {
             ChunkedPayload completePayload = payload;
             payload = new ChunkedPayload();
             listener.onPayload(sender, chunk.kind(), completePayload);
+        } else {
+            network.countReceivedChunk();
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,8 @@ public final class PeerNetwork {
     private final Map<String, String> loggedFailures = new HashMap<>();
     /** By replica id, the addresses of members that have moved with their disks. A registration removes the entry. */
     private final Map<String, List<String>> unregisteredMemberAddresses = new HashMap<>();
+
+    private final AtomicLong receivedChunkCount = new AtomicLong();
 
     private Map<String, String> addresses;
     private Membership membership = new Membership(List.of(), List.of());
@@ -118,6 +121,15 @@ public final class PeerNetwork {
     /** Returns whether {@code peer} is no member, and has not been reached at the registered address of its id. */
     public boolean isUnregisteredHost(Peer peer) {
         return !membership.contains(peer.getMemberId()) && !isAtRegisteredAddress(peer);
+    }
+
+    /** Returns how many chunks have arrived that did not complete their payload. Thread-safe. */
+    public long getReceivedChunkCount() {
+        return receivedChunkCount.get();
+    }
+
+    void countReceivedChunk() {
+        receivedChunkCount.incrementAndGet();
     }
 
     public List<Peer> listPeers() {

@@ -8,6 +8,7 @@ import io.interlock.server.http.routes.RouteTable;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.RequestDispatcher;
 import io.interlock.transport.Addresses;
+import io.interlock.transport.DescriptorBudget;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -34,7 +35,6 @@ import java.util.function.Supplier;
 
 /** Serves the API and the console of one replica over HTTP/1.1 and HTTP/2. */
 public final class ApiServer implements AutoCloseable {
-    private static final int MAX_CONNECTIONS = 4096;
     private static final int MAX_STREAMS_PER_CONNECTION = 4096;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_PEM_BYTES = 1 << 20;
@@ -84,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
 
     public static Vertx createVertx(int eventLoopCount) {
         return Vertx.builder()
-                .withTransport(ConnectionLimiter.createTransport(MAX_CONNECTIONS))
+                .withTransport(ConnectionLimiter.createTransport(DescriptorBudget.HTTP_CONNECTIONS.getLimit()))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(eventLoopCount)
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))

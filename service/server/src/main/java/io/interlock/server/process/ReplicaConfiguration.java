@@ -7,6 +7,7 @@ import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.storage.FileStorage;
 import io.interlock.server.http.HttpSettings;
 import io.interlock.transport.Addresses;
+import io.interlock.transport.ListenAddressCheck;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -96,6 +97,21 @@ public record ReplicaConfiguration(
     /** Returns the storage of the replicated log. */
     public FileStorage createLogStorage() {
         return new FileStorage(dataDirectory.resolve("log"));
+    }
+
+    /** Blocks for name lookups. Plain HTTP is meant for loopback. */
+    void checkListenAddresses() {
+        Map<String, String> listenAddresses = new TreeMap<>(Map.of(
+                peerListenAddress == null ? "peers." + id : "peerListenAddress",
+                createReplicationSettings().listenAddress(),
+                "gatewayAddress",
+                gatewayAddress));
+        if (http.certificate() != null) {
+            listenAddresses.put("http.address", http.address());
+        }
+        ListenAddressCheck.findLoopbackName(listenAddresses, peers.values()).ifPresent(cause -> {
+            throw new InvalidInputException(cause);
+        });
     }
 
     Duration getHistoryRetention() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.archive.ReplicaStores;
+import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.state.ModelCache;
 import io.interlock.protocol.codec.ModelCodec;
@@ -26,12 +27,15 @@ import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.server.http.ApiServer;
 import io.interlock.server.profile.CollectorPauses;
 import io.interlock.server.warmup.ProcessWarmUp;
+import io.interlock.transport.CertificateMonitor;
+import io.interlock.transport.DescriptorBudget;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
 import io.interlock.transport.Network;
 import io.interlock.transport.TlsFiles;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
@@ -46,6 +50,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -130,6 +135,8 @@ public final class ReplicaProcess implements AutoCloseable {
     }
 
     private void startServices(ReplicaConfiguration configuration) {
+        configuration.checkListenAddresses();
+        RocksDbStore.limitOpenFiles(DescriptorBudget.STORE_FILES.getLimit());
         ClusterIdFile.verifyOrCreate(configuration);
         if (Files.exists(divergenceMarker)) {
             throw new InvalidInputException("the log has diverged from that of the cluster; see " + divergenceMarker);
@@ -142,7 +149,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 () -> ReplicatedLogs.peekSnapshot(configuration.createLogStorage()), models, START_UP_EXECUTOR);
         TlsFiles tlsFiles =
                 TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.REPLICA, configuration.id()));
-        CompletableFuture<Network> network =
+        CompletableFuture<NettyNetwork> network =
                 CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory(), storeWatchdog);
@@ -153,6 +160,13 @@ public final class ReplicaProcess implements AutoCloseable {
         Replica replica = Replica.start(settings, environment, preloaded);
         addAsynchronousShutdown(replica::stop);
         replica.setWarmingUp(true);
+        CertificateMonitor certificates = network.join().monitorCertificates();
+        Optional.ofNullable(configuration.http().certificate()).ifPresent(certificates::addChain);
+        resources.add(certificates.startChecks(environment.gatewayLoop())::cancel);
+        replica.setWarningSource(certificates::getWarning);
+        Gauge.builder(CertificateMonitor.METRIC_NAME, certificates::getFirstExpirySeconds)
+                .description(CertificateMonitor.METRIC_DESCRIPTION)
+                .register(registry);
         replica.trackArchiveVerification(opened.verification());
         addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
         resources.add(ProcessWarmUp.startAfterRecovery(replica, models)::interrupt);
@@ -176,7 +190,7 @@ public final class ReplicaProcess implements AutoCloseable {
             ReplicaConfiguration configuration,
             Archive archive,
             ModelCache models,
-            CompletableFuture<Network> pendingNetwork,
+            CompletableFuture<NettyNetwork> pendingNetwork,
             MeterRegistry registry) {
         ReplicationSettings replicationSettings = configuration.createReplicationSettings();
 

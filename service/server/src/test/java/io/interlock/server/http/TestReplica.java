@@ -40,7 +40,12 @@ final class TestReplica implements AutoCloseable {
     private final ReplicaProcess process;
 
     TestReplica(Path directory, OidcSettings oidc) throws IOException {
-        new TestCertificates(directory).writeFiles(new Identity(Identity.Role.REPLICA, "r1"), "127.0.0.1");
+        this(directory, oidc, Duration.ofDays(365));
+    }
+
+    TestReplica(Path directory, OidcSettings oidc, Duration certificateValidity) throws IOException {
+        new TestCertificates(directory)
+                .writeExpiringFiles(new Identity(Identity.Role.REPLICA, "r1"), certificateValidity);
         ReplicaConfiguration configuration = ReplicaConfiguration.of(
                 "r1",
                 directory.resolve("data"),
@@ -94,7 +99,7 @@ final class TestReplica implements AutoCloseable {
     }
 
     /** Retries as the API requires of a client: a replica answers 429 or 503 after a stall of its threads or disk. */
-    private static <T> HttpResponse<T> sendUntilAnswered(HttpRequest request, HttpResponse.BodyHandler<T> bodyHandler) {
+    static <T> HttpResponse<T> sendUntilAnswered(HttpRequest request, HttpResponse.BodyHandler<T> bodyHandler) {
         return waitUntil(
                 () -> CLIENT.sendAsync(request, bodyHandler).join(),
                 response -> response.statusCode() != 429 && response.statusCode() != 503);

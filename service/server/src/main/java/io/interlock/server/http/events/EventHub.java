@@ -122,7 +122,12 @@ public final class EventHub implements AutoCloseable {
     private CompletionStage<Void> addSubscriber(Subscriber subscriber, long incarnation, long cursor) {
         subscriber.incarnation = incarnation;
         subscriber.cursor = cursor;
-        subscriber.response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE);
+        subscriber
+                .response
+                .setChunked(true)
+                .putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE)
+                // By default, nginx holds events back until its buffer is full.
+                .putHeader("x-accel-buffering", "no");
         if (!subscriberQuota.tryAcquire(subscriber.user, 1)) {
             throw new ProblemException(
                     429, "This user has too many of the replica's " + MAX_SUBSCRIBERS + " event streams");

@@ -1,5 +1,6 @@
 package io.interlock.server.http.routes;
 
+import static io.interlock.protocol.http.ApiHeaders.GZIP;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -31,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 final class ClusterRoutes {
     private static final String PLAIN_TEXT = "text/plain";
     private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
-    private static final String GZIP = "application/gzip";
 
     private final RouteContext context;
     private final ReplicaService service;

@@ -19,7 +19,6 @@ import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
-import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +26,11 @@ import java.util.function.Function;
 
 /** The active model, and the proposal and review of a new one. */
 final class ModelRoutes {
-    private static final int MAX_MODEL_BYTES = 256 << 20;
+    /** Buffering, parsing and compiling a model takes several times its size, and must not exhaust the heap. */
+    private static final int MAX_MODEL_BYTES =
+            (int) Math.min(Json.MAX_FILE_BYTES, Runtime.getRuntime().maxMemory() / 12);
+
+    private static final int MAX_BODY_BYTES = Math.min(256 << 20, MAX_MODEL_BYTES);
 
     private final RouteContext context;
 
@@ -36,8 +39,6 @@ final class ModelRoutes {
     }
 
     List<Route> createRoutes() {
-        // Buffering, parsing and compiling a model takes several times its size, and must not exhaust the heap.
-        int maxBytes = (int) Math.min(MAX_MODEL_BYTES, Runtime.getRuntime().maxMemory() / 12);
         return List.of(
                 Route.define(GET, "/v1/model", "Download the active model")
                         .replyWith(ModelDefinition.class, this::downloadModel),
@@ -45,7 +46,7 @@ final class ModelRoutes {
                         .setAccess(Access.ADMINISTRATOR)
                         .addQueryParameter("justification", "The reason for the change. Required.")
                         .addQueryParameter("requestId", "The idempotency key.")
-                        .acceptBody(ModelDefinition.class, maxBytes, ApiHeaders.JSON)
+                        .acceptBody(ModelDefinition.class, MAX_BODY_BYTES, ApiHeaders.JSON, ApiHeaders.GZIP)
                         .replyWith(AdminChange.class, this::proposeModel),
                 Route.define(GET, "/v1/changes/{changeId}/model", "Download a proposed model, to review it")
                         .setAccess(Access.ADMINISTRATOR)
@@ -75,7 +76,7 @@ final class ModelRoutes {
     private CompletableFuture<Resource> proposeModel(Exchange exchange) {
         String justification = exchange.getParameter("justification");
         return context.uploads()
-                .parseBody(exchange, () -> validateAndEncode(exchange.body()))
+                .parseBody(exchange, () -> validateAndEncode(exchange))
                 .thenCompose(model -> context.submitRequest(
                         exchange,
                         new Request.ProposeModel(
@@ -86,8 +87,8 @@ final class ModelRoutes {
     }
 
     /** Synchronized, so that only one upload at a time is expanded in memory. */
-    private synchronized EncodedModel validateAndEncode(Buffer body) {
-        ModelDefinition definition = Json.read(body.getBytes(), ModelDefinition.class);
+    private synchronized EncodedModel validateAndEncode(Exchange exchange) {
+        ModelDefinition definition = Json.read(exchange.expandBody(MAX_MODEL_BYTES), ModelDefinition.class);
         return ModelCodec.encodeModel(GridModel.compile(definition).getDefinition());
     }
 

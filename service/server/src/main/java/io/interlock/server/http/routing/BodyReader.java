@@ -2,8 +2,10 @@ package io.interlock.server.http.routing;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -32,6 +34,7 @@ final class BodyReader {
             return handler.apply(Buffer.buffer());
         }
         int maxBytes = route.maxBodyBytes();
+        checkHeaders(request, route);
         CompletableFuture<Buffer> result = new CompletableFuture<>();
         Vertx vertx = Vertx.currentContext().owner();
         long timeoutMs = BASE_TIMEOUT_MS + maxBytes / MIN_BYTES_PER_MS;
@@ -46,7 +49,7 @@ final class BodyReader {
             }
             int newLength = body.length() + chunk.length();
             if (newLength > maxBytes) {
-                result.completeExceptionally(new ProblemException(413, "The body exceeds " + maxBytes + " bytes"));
+                result.completeExceptionally(createSizeError(route));
             } else if (quota.tryAcquire(client, countBytes(newLength) - countBytes(body.length()))) {
                 body.appendBuffer(chunk);
             } else {
@@ -70,6 +73,25 @@ final class BodyReader {
         return result.whenComplete((value, error) -> vertx.cancelTimer(timerId))
                 .thenCompose(handler)
                 .whenComplete((value, error) -> quota.release(client, countBytes(body.length())));
+    }
+
+    private static void checkHeaders(HttpServerRequest request, Route route) {
+        String encoding = Objects.requireNonNullElse(request.getHeader(HttpHeaders.CONTENT_ENCODING), "identity");
+        if (!encoding.equalsIgnoreCase("identity") && !(encoding.equalsIgnoreCase("gzip") && route.acceptsGzip())) {
+            throw new ProblemException(415, "This request does not accept the Content-Encoding " + encoding);
+        }
+        // Netty has validated the number.
+        String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        if (length != null && Long.parseLong(length) > route.maxBodyBytes()) {
+            throw createSizeError(route);
+        }
+    }
+
+    private static ProblemException createSizeError(Route route) {
+        return new ProblemException(
+                413,
+                "The body exceeds " + route.maxBodyBytes() + " bytes"
+                        + (route.acceptsGzip() ? "; compress it with gzip" : ""));
     }
 
     private static int countBytes(int bodyLength) {

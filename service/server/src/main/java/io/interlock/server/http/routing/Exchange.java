@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.User;
+import io.interlock.protocol.codec.Gzip;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.replica.RequestCredential;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -99,6 +101,19 @@ public record Exchange(
                 text -> Arrays.stream(text.split(",", -1))
                         .map(constant -> Enum.valueOf(type, constant.strip().toUpperCase(Locale.ROOT)))
                         .collect(Collectors.toSet()));
+    }
+
+    /** Returns the body, expanded to at most {@code maxBytes} if its media type or content encoding is gzip. */
+    public byte[] expandBody(int maxBytes) {
+        if (!request.headers().contains(HttpHeaders.CONTENT_ENCODING, "gzip", true)
+                && !request.headers().contains(HttpHeaders.CONTENT_TYPE, ApiHeaders.GZIP, true)) {
+            return body.getBytes();
+        }
+        byte[] content = Gzip.expand(body.getBytes(), maxBytes);
+        if (content == null) {
+            throw new ProblemException(413, "The body expands to more than " + maxBytes + " bytes");
+        }
+        return content;
     }
 
     /** Binds the JSON body, with the path and query parameters as further fields, to {@code type}. */

@@ -97,7 +97,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             throw new ProblemException(404, "There is no route " + path + "; see /openapi.json");
         }
         for (Match match : matches) {
-            if (match.route().method().equals(request.method())) {
+            if (match.route().acceptsMethod(request.method())) {
                 executeRoute(request, match.route(), collectParameters(request, match), reservation);
                 return;
             }

@@ -46,6 +46,17 @@ public record Route(
         return new Builder(method, path, summary);
     }
 
+    /** Load balancers also probe with HEAD and OPTIONS. No browser sends a preflight request for a health route. */
+    boolean acceptsMethod(HttpMethod requested) {
+        return requested.equals(method)
+                || (requested.equals(HttpMethod.HEAD) && method.equals(HttpMethod.GET) && access == Access.PUBLIC)
+                || (requested.equals(HttpMethod.OPTIONS) && path.startsWith("/health/"));
+    }
+
+    boolean acceptsGzip() {
+        return requestBody != null && requestBody.mediaTypes().contains(ApiHeaders.GZIP);
+    }
+
     public List<String> getPathParameters() {
         return Arrays.stream(path.split("/"))
                 .filter(segment -> segment.startsWith("{"))
