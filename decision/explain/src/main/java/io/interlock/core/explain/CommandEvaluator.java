@@ -20,6 +20,7 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.topology.CommandEffect;
@@ -164,6 +165,7 @@ public final class CommandEvaluator {
 
     /** Proves the outstanding permits that lack a support, which spares later checks on any copy of the state that work. */
     public void renewSupports() {
+        state.getWorkspace().getContraction().applyChanges(IdIndex.ABSENT);
         boolean hasMore = true;
         while (hasMore) {
             hasMore = state.getKernel().renewSupports(modes, new ProofSearch(state.getWorkspace(), stepLimit));
@@ -231,11 +233,6 @@ public final class CommandEvaluator {
         @Override
         public boolean hasReachedWorkLimit(Claim claim) {
             return List.of().equals(proofs.get(claim.rule()));
-        }
-
-        @Override
-        public boolean requestsWideRegions(Claim conflict) {
-            return search.requestsWideRegions(conflict);
         }
 
         @Override

@@ -97,6 +97,23 @@ class EvaluatorPropertyTest {
         assertThat(codeCounts.values()).allMatch(count -> count >= 100);
     }
 
+    /** These networks are too small to need the contraction, so a low limit selects it for all searches but the shortest. */
+    @Test
+    void refusesWithTheCodesOfTheOracleOnContractedStations() {
+        forEachCase(SEED_COUNT / 4, testCase -> {
+            Scenario scenario = testCase.scenario();
+            TopologyState state = rebuildState(testCase);
+            state.getKernel().getGraphs().setNodeStepLimit(1);
+            Verdict verdict = new CommandEvaluator(state, scenario.getModes(), ReadingAges.UNAVAILABLE)
+                    .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel()));
+
+            assertCodesOfOracle(new Case(testCase.generator(), testCase.oracle(), testCase.command(), verdict));
+            assertThat(getCodes(verdict)).isEqualTo(getCodes(testCase.verdict()));
+            assertThat(listPreemptedIds(verdict)).isEqualTo(listPreemptedIds(testCase.verdict()));
+            assertThat(verdict.reasons()).noneMatch(Reason::undecided);
+        });
+    }
+
     /** {@link #refusesWithTheCodesOfTheOracle} tolerates these in 0.2% of its cases. Each seed has one for an opening. */
     @ParameterizedTest
     @CsvSource({"132, NEEDLESS_REFUSAL", "253, EXTRA_PREEMPTION"})

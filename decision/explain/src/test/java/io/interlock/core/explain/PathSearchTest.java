@@ -86,12 +86,10 @@ class PathSearchTest {
     }
 
     @Test
-    void searchesOnlyTheBoundaryOfAKnownIslandInAnotherFrame() {
+    void refutesAPathThroughTheWholeGridWithoutVisitingItsNodes() {
         deenergizeSensors();
-        long firstStepCount = countCutSteps(Frame.CONDUCTING);
-        countCutSteps(Frame.CONDUCTING.withMode(Mode.CERTAIN));
 
-        assertThat(countCutSteps(Frame.CONDUCTING.withView(View.SYNCHRONOUS))).isLessThan(firstStepCount / 4);
+        assertThat(countCutSteps(Frame.CONDUCTING)).isLessThan(model.getNodes().size() / Workspace.VISITS_PER_STEP / 2);
     }
 
     @Test

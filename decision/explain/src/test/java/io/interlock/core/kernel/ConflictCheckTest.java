@@ -126,7 +126,7 @@ class ConflictCheckTest {
                 new Exposure(View.ISOLATION, UNHELD_SOURCE | UNHELD_LOAD, SOURCE | LOAD, Exposure.Extent.TERMINAL);
         IntList devices = new IntArrayList();
 
-        assertThat(new ExposedRegions(command, new Facts(scenario.getState()), checker).addDevices(zone, devices))
+        assertThat(new ExposedRegions(command, new Facts(scenario.getState()), checker).addLocalDevices(zone, devices))
                 .isTrue();
         assertThat(devices.toIntArray()).hasSize(expectedCount);
     }

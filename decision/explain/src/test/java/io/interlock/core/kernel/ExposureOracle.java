@@ -117,8 +117,21 @@ final class ExposureOracle {
         return IntStream.range(0, model.getSwitchCount())
                 .filter(device ->
                         model.getSwitchKind(device) == SwitchKind.DISCONNECTOR && facts.hasAnyFlag(device, statusFlag))
+                .filter(device -> statusFlag != Status.IN_TRAVEL || mayCarryCurrent(device))
                 .filter(device -> side.contains(model.getNode1(device)) || side.contains(model.getNode2(device)))
                 .flatMap(device -> IntStream.of(model.getNode1(device), model.getNode2(device)));
+    }
+
+    /** With every uncertain switch and that of the command closed, each terminal has an infeed or a further node. */
+    private boolean mayCarryCurrent(int disconnector) {
+        Frame widest = Frame.CONDUCTING
+                .withMode(Mode.POSSIBLE)
+                .withPosition(command.device(), true)
+                .withPosition(disconnector, false);
+        WorldSet world = new WorldSet(facts);
+        return IntStream.of(model.getNode1(disconnector), model.getNode2(disconnector))
+                .mapToObj(node -> listComponent(world, widest, node))
+                .allMatch(nodes -> nodes.size() > 1 || hasFeature(world, widest, nodes, Feature.INFEED));
     }
 
     private boolean hasTerminal(IntList nodes) {

@@ -214,7 +214,9 @@ class ExposureRowsTest {
                 if (oracle.isExposed(exposure)) {
                     exposedCount++;
                     IntList devices = new IntArrayList();
-                    boolean isListed = !regions.addDevices(exposure, devices) || devices.contains(permitted.device());
+                    boolean isListed =
+                            (!regions.addLocalDevices(exposure, devices) || devices.contains(permitted.device()))
+                                    && regions.findDevices(exposure).contains(permitted.device());
                     boolean isExcluded =
                             regions.excludesPermit(obligation, group | groups[random.nextInt(groups.length)], 128);
                     assertThat(isListed && !isExcluded)

@@ -41,15 +41,10 @@ class SilentAreaTest {
     private static final int BREAKER_COUNT = 2_000;
 
     /** Offers no proof about a permit, so that only the regions can exclude a conflict. */
-    private record RegionProver(ProofSearch search, boolean widensRegions) implements Prover {
+    private record RegionProver(ProofSearch search) implements Prover {
         @Override
         public List<Step> findProof(Claim claim) {
             return claim.permit() == null ? search.findProof(claim) : List.of();
-        }
-
-        @Override
-        public boolean requestsWideRegions(Claim conflict) {
-            return widensRegions;
         }
 
         @Override
@@ -64,8 +59,7 @@ class SilentAreaTest {
                 .addPermit(closeDevice("INSIDE"), Phase.DISPATCHED)
                 .addPermit(closeDevice("OUTSIDE"), Phase.DISPATCHED);
 
-        assertThat(listUnprovenPermits(scenario, false)).containsOnly("P-INSIDE", "P-OUTSIDE");
-        assertThat(listUnprovenPermits(scenario, true)).containsOnly("P-INSIDE");
+        assertThat(listUnprovenPermits(scenario)).containsOnly("P-INSIDE");
     }
 
     @Test
@@ -186,10 +180,10 @@ class SilentAreaTest {
                 .anyMatch(reason -> reason.code() == ReasonCode.LOAD_INTERRUPTION && reason.undecided());
     }
 
-    private static List<String> listUnprovenPermits(Scenario scenario, boolean widensRegions) {
+    private static List<String> listUnprovenPermits(Scenario scenario) {
         CommandRequest request = new CommandRequest(
                 Scenario.toCommand(closeDevice("FEED"), scenario.getModel()), null, Map.of(), scenario.getModes());
-        Prover prover = new RegionProver(new ProofSearch(scenario.getState().getWorkspace(), 1_000_000), widensRegions);
+        Prover prover = new RegionProver(new ProofSearch(scenario.getState().getWorkspace(), 1_000_000));
         return scenario.getState().getKernel().judgeCommand(request, prover).conflicts().stream()
                 .filter(claim -> claim.rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL)
                 .map(claim -> requireNonNull(claim.permit()).permitId())

@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
@@ -24,7 +25,10 @@ import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
@@ -103,27 +107,46 @@ final class ConflictCheck {
         long indexedGroups = movement.device() == IdIndex.ABSENT ? 0 : ExposureTable.INDEXED_GROUPS;
         IntList watchers = index.getWatchers(movement.device());
         long groups = ExposureTable.getGroups(movement);
-        long exposedGroups = ~indexedGroups | addUnsupported(watchers, groups & indexedGroups, new HashMap<>());
+        long exposedGroups = ~indexedGroups;
+        for (int number = 0; number < watchers.size(); number++) {
+            exposedGroups |= addUnsupported(watchers.getInt(number), groups & indexedGroups, new HashMap<>());
+        }
+        Int2LongMap groupsByDevice = new Int2LongOpenHashMap(0);
         for (LongIterator masks = index.getUnprovenGroups().values().iterator(); masks.hasNext(); ) {
             exposedGroups |= masks.nextLong();
         }
         for (groups &= exposedGroups; groups != 0; groups &= groups - 1) {
             long group = Long.lowestOneBit(groups);
             Exposure exposure = ExposureTable.getExposure(group);
-            IntList devices = new IntArrayList();
-            if (exposure != null && regions.addDevices(exposure, devices)) {
+            IntCollection devices = new IntArrayList();
+            if (exposure != null && regions.addLocalDevices(exposure, devices)) {
                 boundedGroups |= group;
-                if ((group & ExposureTable.TRIP_GROUPS) != 0) {
-                    devices.addAll(reclose.listDevices(exposure));
-                }
-            } else if (mayCount(group)) {
-                devices = (group & indexedGroups) == 0
-                        ? IntList.of(rules.facts().state().listOutstandingDevices())
-                        : listUnwatched(group, watchers);
+            } else if (!mayCount(group)) {
+                devices = IntList.of();
+            } else if ((group & indexedGroups) != 0) {
+                devices = listUnwatched(group, watchers);
+            } else if (exposure == null) {
+                devices = IntList.of(rules.facts().state().listOutstandingDevices());
+            } else {
+                boundedGroups |= group;
+                devices = regions.findDevices(exposure);
             }
-            addUnsupported(devices, group, candidates);
+            addGroup(devices, group, groupsByDevice);
+            if ((group & boundedGroups & ExposureTable.TRIP_GROUPS) != 0) {
+                addGroup(reclose.listDevices(requireNonNull(exposure)), group, groupsByDevice);
+            }
         }
+        groupsByDevice.forEach((device, mask) -> addUnsupported(device, mask, candidates));
         return candidates;
+    }
+
+    private void addGroup(IntCollection devices, long group, Int2LongMap groupsByDevice) {
+        for (IntIterator iterator = devices.iterator(); iterator.hasNext(); ) {
+            int device = iterator.nextInt();
+            if (rules.facts().hasAnyFlag(device, Status.PERMITS)) {
+                groupsByDevice.put(device, groupsByDevice.get(device) | group);
+            }
+        }
     }
 
     private IntList listUnwatched(long group, IntList watchers) {
@@ -137,20 +160,17 @@ final class ConflictCheck {
     }
 
     /** Adds the obligations in {@code groupMask} that no cached support proves with the command outstanding, and returns their groups. */
-    private long addUnsupported(IntList devices, long groupMask, Map<Obligation, Long> obligations) {
+    private long addUnsupported(int device, long groupMask, Map<Obligation, Long> obligations) {
+        if (device == movement.device() || !rules.facts().hasAnyFlag(device, Status.PERMITS)) {
+            return 0;
+        }
         long groups = 0;
-        for (int number = 0; number < devices.size(); number++) {
-            int device = devices.getInt(number);
-            if (device != movement.device() && rules.facts().hasAnyFlag(device, Status.PERMITS)) {
-                for (Obligation obligation : index.listObligations(device, groupMask)) {
-                    checker.traversal().getMeter().addSteps(1);
-                    if (movement.device() == IdIndex.ABSENT
-                            || index.findSupport(obligation, addPermit(obligation.selectReadings(rules.facts())))
-                                    == null) {
-                        obligations.merge(obligation, groupMask, (one, other) -> one | other);
-                        groups |= obligation.groupMask();
-                    }
-                }
+        for (Obligation obligation : index.listObligations(device, groupMask)) {
+            checker.traversal().getMeter().addSteps(1);
+            if (movement.device() == IdIndex.ABSENT
+                    || index.findSupport(obligation, addPermit(obligation.selectReadings(rules.facts()))) == null) {
+                obligations.put(obligation, groupMask & obligation.groupMask());
+                groups |= obligation.groupMask();
             }
         }
         return groups;
@@ -219,11 +239,11 @@ final class ConflictCheck {
         boolean isSafe = claim.formula().isConstant(false)
                 || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
-                || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || ((groups & boundedGroups) == 0
-                        && view.tripVersion() == Facts.NO_TRIPS
-                        && checker.prover().requestsWideRegions(claim)
-                        && regions.excludesDevice(obligation.movement().device(), groups))
+                        && regions.excludesDevice(obligation.movement().device(), groups)
+                        && (view.tripVersion() == Facts.NO_TRIPS
+                                || reclose.excludesDevice(obligation.movement().device(), groups)))
+                || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || checker.isProven(claim)
                 || (checker.prover().requestsPermitProof(claim) && stillPasses.getAsBoolean());
         return isSafe ? null : claim;

@@ -23,12 +23,13 @@ import io.interlock.core.model.InseparableNodes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /** Finds, from the device of one movement, the devices whose permits have an {@link Exposure} to it. */
 final class ExposedRegions {
@@ -36,9 +37,6 @@ final class ExposedRegions {
     private static final int SHORT_STEP_LIMIT = 48;
 
     private static final int LONG_STEP_LIMIT = 512;
-
-    /** Replaces {@link #LONG_STEP_LIMIT} for {@link #excludesDevice}. It covers many adjacent silent stations. */
-    private static final int WIDE_STEP_LIMIT = 16_384;
 
     /** A search without a barrier gets this fraction of the steps, because it ends only in a radial part of the grid. */
     private static final int RADIAL_LIMIT_DIVISOR = 4;
@@ -53,7 +51,13 @@ final class ExposedRegions {
     /** The searches from one terminal so far, which several exposures share. */
     private final Int2ObjectMap<Region> sides = new Int2ObjectOpenHashMap<>();
 
-    private final Map<Exposure, IntPredicate> wideRegions = new HashMap<>();
+    /** The exposures that a lemma has excluded or left, by the terminal that lacks the features. */
+    private final Map<Side, Boolean> lemmas = new HashMap<>();
+
+    private final Map<Exposure, IntSet> devicesByExposure = new HashMap<>();
+    private final CoarseRegions coarseRegions;
+
+    private record Side(Exposure exposure, int terminal) {}
 
     /**
      * {@code nodes} and {@code points} are incomplete unless the search {@code isBounded} within {@code stepLimit}.
@@ -69,46 +73,49 @@ final class ExposedRegions {
         this.checker = checker;
         worlds = new WorldSet(facts);
         open = Frame.CONDUCTING.withPosition(movement.device(), false);
+        coarseRegions = new CoarseRegions(movement, worlds, checker.traversal());
         // A small network needs no lemma, but only there can a test compare it with an exhaustive oracle.
         shortLimit = Math.min(SHORT_STEP_LIMIT, facts.getModel().getNodes().size() / 8);
     }
 
-    /** Adds a superset of the exposed devices to the empty list {@code points}, or returns false if any may be exposed. */
-    boolean addDevices(Exposure exposure, IntList points) {
-        return addDevices(exposure, LONG_STEP_LIMIT, points);
+    /** Adds a superset of the exposed devices to the empty {@code points}, or returns false if that needs a long search. */
+    boolean addLocalDevices(Exposure exposure, IntCollection points) {
+        return addDevices(exposure, false, points);
     }
 
-    private boolean addDevices(Exposure exposure, int longLimit, IntList points) {
+    /** Returns a superset of the exposed devices, however large their regions are. */
+    IntSet findDevices(Exposure exposure) {
+        return devicesByExposure.computeIfAbsent(exposure, unused -> {
+            IntSet points = new IntOpenHashSet();
+            addDevices(exposure, true, points);
+            return points;
+        });
+    }
+
+    /** Returns false only if a region is large, and it has no permission to search that: {@code isUnlimited}. */
+    private boolean addDevices(Exposure exposure, boolean isUnlimited, IntCollection points) {
         if (movement.isEarthingSwitch()) {
             return !movement.isClose()
                     || (exposure.supplied() & EARTH) == 0
-                    || addSide(exposure, movement.node1(), IdIndex.ABSENT, longLimit, points);
+                    || addSide(exposure, movement.node1(), IdIndex.ABSENT, isUnlimited, points);
         }
         // A bypass and two energized sides are the same with the terminals exchanged.
         boolean isSymmetric = exposure.spansBothSides() && exposure.lacking() == NONE;
         return !movement.changesView(exposure.view())
-                || (addSide(exposure, movement.node1(), movement.node2(), longLimit, points)
-                        && (isSymmetric || addSide(exposure, movement.node2(), movement.node1(), longLimit, points))
-                        && (points.isEmpty() || extendSides(exposure.extent(), longLimit, points)));
+                || (addSide(exposure, movement.node1(), movement.node2(), isUnlimited, points)
+                        && (isSymmetric || addSide(exposure, movement.node2(), movement.node1(), isUnlimited, points))
+                        && (points.isEmpty() || extendSides(exposure.extent(), isUnlimited, points)));
     }
 
-    /** Returns true only if {@code device} is exposed in none of {@code groups}. All permits share its far longer searches. */
+    /** Returns true only if {@code device} is exposed in none of {@code groups}. */
     boolean excludesDevice(int device, long groups) {
         for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
             Exposure exposure = ExposureTable.getExposure(remaining);
-            if (exposure == null
-                    || wideRegions
-                            .computeIfAbsent(exposure, this::findExposedDevices)
-                            .test(device)) {
+            if (exposure == null || findDevices(exposure).contains(device)) {
                 return false;
             }
         }
         return true;
-    }
-
-    private IntPredicate findExposedDevices(Exposure exposure) {
-        IntList points = new IntArrayList();
-        return addDevices(exposure, WIDE_STEP_LIMIT, points) ? points::contains : device -> true;
     }
 
     /**
@@ -147,7 +154,7 @@ final class ExposedRegions {
     }
 
     /** Adds the devices whose close can load a disconnector among {@code points}, or returns false. */
-    private boolean extendSides(Extent extent, int longLimit, IntList points) {
+    private boolean extendSides(Extent extent, boolean isUnlimited, IntCollection points) {
         IntList ends = new IntArrayList();
         points.forEach(point -> {
             if (worlds.givesFeature(open, point, extent.disconnectorFeature, Truth.TRUE)) {
@@ -158,30 +165,39 @@ final class ExposedRegions {
         if (ends.isEmpty()) {
             return true;
         }
-        Region region = extent == Extent.BAY
-                ? searchRegion(
-                        open.withView(View.WITHOUT_BREAKERS).withPosition(movement.device(), true),
-                        ends,
-                        Barrier.NONE,
-                        longLimit)
-                : searchRegion(movement.getFrameAfter(), ends, new Barrier(SOURCE), longLimit);
-        return addRegion(region, points);
+        Frame frame = extent == Extent.BAY ? coarseRegions.getBayFrame() : movement.getFrameAfter();
+        Barrier barrier = extent == Extent.BAY ? Barrier.NONE : new Barrier(SOURCE);
+        if (addRegion(searchRegion(frame, ends, barrier, LONG_STEP_LIMIT), points)) {
+            return true;
+        } else if (isUnlimited) {
+            points.addAll(coarseRegions.searchRegion(frame, ends, barrier).points());
+        }
+        return isUnlimited;
     }
 
     /** Adds the points for the case that {@code near} lacks the features, or returns false. An earthing switch has no {@code far} terminal. */
-    private boolean addSide(Exposure exposure, int near, int far, int longLimit, IntList points) {
+    private boolean addSide(Exposure exposure, int near, int far, boolean isUnlimited, IntCollection points) {
         // A side without a barrier includes every side with one. Each extent needs a permit or an unknown reading
         // there.
         Region whole = getSide(exposure.view(), near, NONE, shortLimit / RADIAL_LIMIT_DIVISOR);
         // In a silent station, a lemma rarely shows more than the searches do.
-        return (whole.isBounded && whole.points.isEmpty())
+        if ((whole.isBounded && whole.points.isEmpty())
                 || addSideWithin(exposure, near, far, shortLimit, points)
                 || ((far == IdIndex.ABSENT || !Status.isSilent(facts.getStatus(movement.device())))
-                        && checker.isLemmaProven(exposure.defineSides(open, near, far, facts.getModel()), facts))
-                || addSideWithin(exposure, near, far, longLimit, points);
+                        && lemmas.computeIfAbsent(
+                                new Side(exposure, near),
+                                unused -> checker.isLemmaProven(
+                                        exposure.defineSides(open, near, far, facts.getModel()), facts)))
+                || addSideWithin(exposure, near, far, LONG_STEP_LIMIT, points)) {
+            return true;
+        } else if (isUnlimited) {
+            coarseRegions.addSide(
+                    exposure, near, far, createBarrier(exposure.view(), near, exposure.lacking(), true), points);
+        }
+        return isUnlimited;
     }
 
-    private boolean addSideWithin(Exposure exposure, int near, int far, int stepLimit, IntList points) {
+    private boolean addSideWithin(Exposure exposure, int near, int far, int stepLimit, IntCollection points) {
         // A bounded far side may lack what it must supply. If the exposure spans both sides, either has the device.
         Region other =
                 far == IdIndex.ABSENT ? null : getSide(exposure.view(), far, NONE, stepLimit / RADIAL_LIMIT_DIVISOR);
@@ -198,7 +214,7 @@ final class ExposedRegions {
                 || addRegion(getSide(exposure.view(), near, exposure.lacking(), stepLimit), points);
     }
 
-    private static boolean addRegion(Region region, IntList points) {
+    private static boolean addRegion(Region region, IntCollection points) {
         points.addAll(region.points);
         return region.isBounded;
     }
@@ -217,16 +233,20 @@ final class ExposedRegions {
         int key = (lacking << 8) | (view.ordinal() << 1) | (isFirst ? 1 : 0);
         Region side = sides.get(key);
         if (side == null || (!side.isBounded && side.stepLimit < stepLimit)) {
-            Barrier barrier = new Barrier(
-                    lacking,
-                    IntSet.of(isFirst ? movement.node2() : movement.node1()),
-                    (lacking & UNHELD_LOAD) == 0 || stepLimit == shortLimit
-                            ? List.of()
-                            : listOtherHeldLoads(open.withView(view), terminal));
+            Barrier barrier = createBarrier(view, terminal, lacking, stepLimit != shortLimit);
             side = searchRegion(open.withView(view), IntList.of(terminal), barrier, stepLimit);
             sides.put(key, side);
         }
         return side;
+    }
+
+    private Barrier createBarrier(View view, int terminal, int lacking, boolean isLongSearch) {
+        return new Barrier(
+                lacking,
+                IntSet.of(terminal == movement.node1() ? movement.node2() : movement.node1()),
+                (lacking & UNHELD_LOAD) != 0 && isLongSearch
+                        ? listOtherHeldLoads(open.withView(view), terminal)
+                        : List.of());
     }
 
     /** An isolated zone that certainly has one held load has none that a switch could separate from it. */

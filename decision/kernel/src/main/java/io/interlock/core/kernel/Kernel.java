@@ -13,6 +13,7 @@ import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.StepCounter;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
@@ -51,6 +52,11 @@ public final class Kernel {
         this.cache = cache;
         model = state.getModel();
         traversal = new Traversal(model, meter);
+    }
+
+    /** Returns the graphs of this kernel's searches, which a prover on the same thread should share. */
+    public GraphSelector getGraphs() {
+        return traversal.getGraphs();
     }
 
     /** Judges a new command or a dispatch. */

@@ -42,11 +42,6 @@ public interface Prover {
         return 0;
     }
 
-    /** Returns whether a proof of {@code conflict} may cost more than searching the command's regions far beyond its station. */
-    default boolean requestsWideRegions(Claim conflict) {
-        return false;
-    }
-
     /** Reports that {@code conflict} has no proof, and returns whether to ask again for the proof that its permit still passes. */
     default boolean requestsPermitProof(Claim conflict) {
         return false;

@@ -23,7 +23,7 @@ import java.util.Map;
 
 /**
  * Finds the dispatched disconnectors that one movement may endanger if a breaker that has tripped since their dispatch
- * recloses. The overdue ones have regions of their own, since the trips of hours can make those unbounded.
+ * recloses. The overdue ones have regions of their own, since the trips of hours make those larger.
  */
 final class RecloseCheck {
     private static final ReasonCode RULE = ReasonCode.DISCONNECTOR_IN_TRAVEL;
@@ -61,11 +61,13 @@ final class RecloseCheck {
     /** Returns a superset of the dispatched disconnectors with a later trip that have {@code exposure}. */
     IntList listDevices(Exposure exposure) {
         IntList devices = new IntArrayList();
-        regionsByPhase.forEach((phase, regions) -> {
-            IntList points = new IntArrayList();
-            devices.addAll(regions.addDevices(exposure, points) ? points : trips.getDisconnectors(phase));
-        });
+        regionsByPhase.values().forEach(regions -> devices.addAll(regions.findDevices(exposure)));
         return devices;
+    }
+
+    /** Returns true only if {@code device} is exposed in none of {@code groups}, whichever breakers reclose. */
+    boolean excludesDevice(int device, long groups) {
+        return regionsByPhase.values().stream().allMatch(regions -> regions.excludesDevice(device, groups));
     }
 
     /**

@@ -11,6 +11,7 @@ import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
+import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.TopologyState;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,9 +40,7 @@ class TwoTierTest {
                 if (laggingChanges.size() > laggingChangeCount) {
                     laggingChanges.remove().action().accept(worker);
                 }
-            } else if (event instanceof Trace.Request request
-                    && SearchAttempt.FIRST.runCheck(leader.getWorkspace(), () -> decideRequest(leader, request))
-                            == null) {
+            } else if (event instanceof Trace.Request request && isHard(leader, request)) {
                 hardCount++;
                 SearchHints hints = new SearchHints();
                 hints.recordSearches(worker.getWorkspace(), () -> decideRequest(worker, request));
@@ -84,6 +83,16 @@ class TwoTierTest {
             }
         }
         assertThat(shortenedCount).isPositive();
+    }
+
+    /** The limit is a quarter of that of {@link SearchAttempt#FIRST}, which few requests of these traces reach. */
+    private static boolean isHard(TopologyState state, Trace.Request request) {
+        try {
+            state.getWorkMeter().runWithin(10_000, () -> decideRequest(state, request));
+            return false;
+        } catch (WorkMeter.LimitExceededException e) {
+            return true;
+        }
     }
 
     private static void assertAgreement(Command command, Verdict actual, Verdict expected) {

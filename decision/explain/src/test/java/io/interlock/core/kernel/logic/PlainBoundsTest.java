@@ -16,13 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** source G -- a -(Q0, open)- b -[D1]- c -[D2]- d, with the earthing switch E and the sensor V at b */
+/** source G -- a -(Q0, open)- b -[D1]- c -[D2]- d -- load D, with the earthing switch E and the sensor V at b */
 class PlainBoundsTest {
     private final Scenario scenario = new Scenario(new TestNetworkBuilder()
                     .addSource("G", "a")
                     .addBreaker("Q0", "a", "b", Position.OPEN)
                     .addDisconnector("D1", "b", "c", Position.CLOSED)
                     .addDisconnector("D2", "c", "d", Position.CLOSED)
+                    .addLoad("D", "d")
                     .addEarthingSwitch("E", "b", Position.OPEN)
                     .addSensor("V", "b")
                     .buildDefinition())

@@ -22,6 +22,16 @@ public record Barrier(int features, IntSet nodes, List<Atom> partialAtoms) {
         this(features, IntSet.of(), List.of());
     }
 
+    /** Returns the barrier that consists of the targets of {@code atom}. */
+    static Barrier ofTargets(Atom atom) {
+        if (atom.isConnection()) {
+            return new Barrier(Feature.NONE, IntSet.of(atom.target()), List.of());
+        }
+        return atom.ignoredNodes() == null
+                ? new Barrier(atom.features())
+                : new Barrier(Feature.NONE, IntSet.of(), List.of(atom));
+    }
+
     /** Returns what the path of {@code atom} cannot reach in those {@code worlds} that satisfy it and {@code assumptions}. */
     public static Barrier deriveFrom(Collection<Literal> assumptions, Atom atom, WorldSet worlds) {
         if (assumptions.isEmpty()) {

@@ -7,15 +7,12 @@ import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,7 +45,13 @@ public final class PlainBounds {
         if (formula instanceof Literal(Atom atom, boolean unused)) {
             Atom inWorld = atom.withStart(atom.frame().withMode(Mode.WORLD), atom.start());
             return getValue(inWorld) == Truth.UNCERTAIN
-                    && !visitRegion(inWorld, createBarrier(inWorld), node -> !hasUnknownPoint(node));
+                    && !traversal.visitRegion(
+                            worlds,
+                            inWorld.frame(),
+                            IntList.of(inWorld.start()),
+                            Barrier.ofTargets(inWorld),
+                            Long.MAX_VALUE,
+                            node -> !hasUnknownPoint(node));
         }
         return streamOperands(formula).anyMatch(this::involvesUnknownReading);
     }
@@ -70,23 +73,12 @@ public final class PlainBounds {
     }
 
     private Truth computeValue(Atom atom) {
-        // No node is visited if the start certainly reaches the barrier.
-        if (visitRegion(atom, createBarrier(atom), node -> false)) {
+        if (ProofChecker.checkComponent(worlds, atom, traversal, Long.MAX_VALUE)) {
             return Truth.TRUE;
         }
-        return visitRegion(atom, Barrier.NONE, node -> !worlds.isTarget(atom, node, Truth.UNCERTAIN))
+        return ProofChecker.checkCut(worlds, List.of(), new Step.Cut(atom, false), traversal, Long.MAX_VALUE)
                 ? Truth.FALSE
                 : Truth.UNCERTAIN;
-    }
-
-    private boolean visitRegion(Atom atom, Barrier barrier, IntPredicate visitor) {
-        return traversal.visitRegion(worlds, atom.frame(), IntList.of(atom.start()), barrier, Long.MAX_VALUE, visitor);
-    }
-
-    private static Barrier createBarrier(Atom atom) {
-        return atom.isConnection()
-                ? new Barrier(Feature.NONE, IntSet.of(atom.target()), List.of())
-                : new Barrier(Feature.NONE, IntSet.of(), List.of(atom));
     }
 
     /** Earthing switches do not count, because no opening rule reads them. */

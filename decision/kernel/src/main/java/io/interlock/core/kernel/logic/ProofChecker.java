@@ -18,16 +18,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a proof that no world satisfies a formula. It trusts nothing in the proof. */
 public final class ProofChecker {
     /** Bounds the recursion. A deeper proof is rejected. */
     public static final int MAX_DEPTH = 200;
-
-    /** A cut that needs more steps than this is checked on a cached enclosure, if one has its start. */
-    private static final int LOCAL_CUT_STEP_LIMIT = 512;
 
     private static final Junction UNKNOWN_JUNCTION = new Junction(true);
 
@@ -61,6 +57,9 @@ public final class ProofChecker {
             switch (steps.next()) {
                 case Step.Path(Atom atom, IntList edges)
                 when checkPath(worlds, atom, edges) -> falseLiterals.add(new Literal(atom, false));
+                case Step.Component(Atom atom)
+                when checkComponent(worlds, atom, traversal, getRemainingSteps()) ->
+                    falseLiterals.add(new Literal(atom, false));
                 case Step.Cut cut
                 when checkCut(worlds, List.of(), cut, traversal, getRemainingSteps()) ->
                     falseLiterals.add(new Literal(cut.atom(), true));
@@ -133,39 +132,20 @@ public final class ProofChecker {
         return worlds.isTarget(atom, node, Truth.TRUE);
     }
 
-    /** Returns true only if the atom of {@code cut} is false in all {@code worlds} that satisfy {@code assumptions}. */
-    public static boolean checkCut(
-            WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
-        Atom atom = cut.atom();
-        if (cut.isFromTarget()) {
-            if (!atom.isConnection()) {
-                return traverseCut(worlds, assumptions, cut, traversal, stepLimit);
-            }
-            // A connection is symmetric, and an enclosure must have the end from which the cut starts.
-            atom = new Atom(
-                    atom.frame(), /* start= */ atom.target(), atom.features(), /* target= */ atom.start(), null);
-        }
-        // A small network needs no enclosure, but only there can a test compare it with an exhaustive oracle.
-        long localLimit = Math.min(
-                LOCAL_CUT_STEP_LIMIT, worlds.getFacts().getModel().getNodes().size() / 8);
-        StepCounter meter = traversal.getMeter();
-        EnclosureCache.Enclosure enclosure = traversal.enclosures.findEnclosure(atom);
-        if (enclosure != null
-                && (traverseCut(worlds, assumptions, cut, traversal, Math.min(stepLimit, localLimit))
-                        || enclosure.refutesAtom(atom, worlds, meter))) {
-            return true;
-        }
-        long firstStep = meter.getStepCount();
-        boolean isValid = traverseCut(worlds, assumptions, cut, traversal, stepLimit);
-        long usedSteps = meter.getStepCount() - firstStep;
-        if (isValid && usedSteps > localLimit && traversal.enclosures.countTraversal(atom)) {
-            // An island far larger than the cut would save nothing.
-            traversal.enclosures.addIsland(atom, worlds.getFacts(), traversal, 2 * usedSteps);
-        }
-        return isValid;
+    /** Returns true only if {@code atom} is true in all {@code worlds}. */
+    static boolean checkComponent(WorldSet worlds, Atom atom, Traversal traversal, long stepLimit) {
+        // No vertex is visited if the start certainly reaches the barrier.
+        return traversal.visitVertices(
+                worlds,
+                atom.frame(),
+                IntList.of(atom.start()),
+                Barrier.ofTargets(atom),
+                stepLimit,
+                (graph, searched, vertex) -> false);
     }
 
-    private static boolean traverseCut(
+    /** Returns true only if the atom of {@code cut} is false in all {@code worlds} that satisfy {@code assumptions}. */
+    public static boolean checkCut(
             WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
         Atom atom = cut.atom();
         Barrier barrier = Barrier.deriveFrom(assumptions, atom, worlds);
@@ -174,9 +154,10 @@ public final class ProofChecker {
                 : worlds.getFacts().listCarrierNodes(atom.features());
         // If no feature remains, the barrier includes the start, and no node is visited.
         Atom remainder = atom.withoutFeatures(barrier.features());
-        IntPredicate isAllowed =
-                node -> cut.isFromTarget() ? node != atom.start() : !worlds.isTarget(remainder, node, Truth.UNCERTAIN);
-        return starts != null && traversal.visitRegion(worlds, atom.frame(), starts, barrier, stepLimit, isAllowed);
+        Traversal.Visitor isAllowed = (graph, searched, vertex) -> cut.isFromTarget()
+                ? vertex != graph.findVertex(atom.start())
+                : !graph.isTarget(searched, remainder, vertex, Truth.UNCERTAIN);
+        return starts != null && traversal.visitVertices(worlds, atom.frame(), starts, barrier, stepLimit, isAllowed);
     }
 
     private boolean isFalse(Formula formula, Set<Literal> falseLiterals, Set<Literal> trueLiterals) {

@@ -3,6 +3,7 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.network.Feature.SOURCES;
 import static java.util.Objects.requireNonNullElse;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
@@ -24,7 +25,10 @@ public final class Traversal {
     /** Replaces the parent of a node that the visitor has seen. */
     private static final int VISITED = -2;
 
-    final EnclosureCache enclosures = new EnclosureCache();
+    private static final int EXITS_PER_STEP = 8;
+
+    private final GraphSelector graphs;
+    private final EdgeRange exits = new EdgeRange();
 
     private final Adjacency adjacency;
     private final StepCounter meter;
@@ -44,8 +48,19 @@ public final class Traversal {
     private int firstNumber = 1;
     private int size;
 
+    /** Receives the vertices of a region, and returns whether to continue. */
+    @FunctionalInterface
+    public interface Visitor {
+        boolean visitVertex(Graph graph, WorldSet worlds, int vertex);
+    }
+
     public Traversal(GridModel model, StepCounter meter) {
+        this(model, meter, new GraphSelector(meter));
+    }
+
+    public Traversal(GridModel model, StepCounter meter, GraphSelector graphs) {
         this.meter = meter;
+        this.graphs = graphs;
         adjacency = model.getAdjacency();
         numbers = new int[model.getNodes().size()];
         queue = new int[numbers.length];
@@ -55,6 +70,10 @@ public final class Traversal {
 
     public StepCounter getMeter() {
         return meter;
+    }
+
+    public GraphSelector getGraphs() {
+        return graphs;
     }
 
     /** Returns an empty recorder, which the next call empties again. */
@@ -70,6 +89,57 @@ public final class Traversal {
      */
     public boolean visitRegion(
             WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, IntPredicate visitor) {
+        return visitRegion(NodeGraph.of(worlds.getFacts()), worlds, frame, starts, barrier, stepLimit, visitor);
+    }
+
+    /**
+     * As {@link #visitRegion}, but a long search starts again on the contracted graph. So {@code visitor} can get a node twice:
+     * alone, and within a vertex.
+     */
+    public boolean visitVertices(
+            WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, Visitor visitor) {
+        Facts facts = worlds.getFacts();
+        long firstStep = meter.getStepCount();
+        if (facts.recorder() != null || !graphs.isCurrent(facts)) {
+            Graph nodes = NodeGraph.of(facts);
+            long limit = Math.min(stepLimit, graphs.getNodeStepLimit());
+            if (visitRegion(
+                    nodes, worlds, frame, starts, barrier, limit, node -> visitor.visitVertex(nodes, worlds, node))) {
+                return true;
+            } else if (meter.getStepCount() - firstStep <= limit || limit == stepLimit) {
+                return false;
+            }
+        }
+        Graph graph = graphs.selectGraph(facts, frame, Level.GRID);
+        WorldSet searched = selectWorlds(graph, worlds);
+        long limit = stepLimit - (meter.getStepCount() - firstStep);
+        return visitRegion(
+                graph, searched, frame, starts, barrier, limit, vertex -> visitor.visitVertex(graph, searched, vertex));
+    }
+
+    /** Returns the worlds for a search of {@code graph}, after which no support can hold unless that has single nodes. */
+    static WorldSet selectWorlds(Graph graph, WorldSet worlds) {
+        if (graph instanceof NodeGraph || worlds.getFacts().recorder() == null) {
+            return worlds;
+        }
+        worlds.getFacts().recordUnwatchableRead();
+        return worlds.withoutRecorder();
+    }
+
+    /** Returns whether the visitor of the latest search has got {@code vertex}. */
+    public boolean hasVisited(int vertex) {
+        return numbers[vertex] >= firstNumber && parentIndices[numbers[vertex] - firstNumber] == VISITED;
+    }
+
+    /** As {@link #visitRegion}, for the vertices of {@code graph}. Inexact ones make the region larger. */
+    public boolean visitRegion(
+            Graph graph,
+            WorldSet worlds,
+            Frame frame,
+            IntList starts,
+            Barrier barrier,
+            long stepLimit,
+            IntPredicate visitor) {
         long endStep = meter.getStepCount() + Math.min(stepLimit, Integer.MAX_VALUE);
         firstNumber += size;
         size = 0;
@@ -78,8 +148,14 @@ public final class Traversal {
             firstNumber = 1;
         }
         seeds.clear();
-        seeds.addAll(starts);
-        IntArrayList barrierNodes = new IntArrayList(barrier.nodes());
+        for (int index = 0; index < starts.size(); index++) {
+            seeds.add(graph.findVertex(starts.getInt(index)));
+        }
+        IntArrayList barrierVertices = new IntArrayList(barrier.nodes());
+        for (int index = 0; index < barrierVertices.size(); index++) {
+            int node = barrierVertices.getInt(index);
+            barrierVertices.set(index, node == IdIndex.ABSENT ? node : graph.findVertex(node));
+        }
         // Facts that record nothing add no read that could be discarded.
         Support.Recorder recorder = requireNonNullElse(worlds.getFacts().recorder(), sharedRecorder);
         for (int seedIndex = 0; seedIndex < seeds.size(); seedIndex++) {
@@ -99,10 +175,11 @@ public final class Traversal {
                 }
                 int node = queue[index];
                 int nodeReadCount = recorder.getReadCount();
-                isBlocked = barrierNodes.indexOf(node) >= 0
-                        || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
-                        || worlds.isAnyTarget(frame, node, barrier.partialAtoms())
-                        || !expandNode(worlds, frame, index, componentIndex, (barrier.features() & SOURCES) != 0);
+                isBlocked = (barrierVertices.indexOf(node) >= 0 && graph.isExact(node))
+                        || graph.hasFeature(worlds, frame, node, barrier.features(), Truth.TRUE)
+                        || graph.isAnyTarget(worlds, frame, node, barrier.partialAtoms())
+                        || !expandVertex(
+                                graph, worlds, frame, index, componentIndex, (barrier.features() & SOURCES) != 0);
                 if (isBlocked) {
                     // One path to the barrier blocks a component, whatever its other switches do.
                     recorder.discardReads(readCount, nodeReadCount, requirement -> true);
@@ -147,17 +224,24 @@ public final class Traversal {
      * Returns false if a certain edge leads to a component before {@code componentIndex}. Only a blocked one can have been
      * left incomplete. If {@code isGuided}, a neighbor that is closer to a source comes next.
      */
-    private boolean expandNode(WorldSet worlds, Frame frame, int index, int componentIndex, boolean isGuided) {
+    private boolean expandVertex(
+            Graph graph, WorldSet worlds, Frame frame, int index, int componentIndex, boolean isGuided) {
         int node = queue[index];
-        for (int edge = adjacency.getFirstEdge(node), end = adjacency.getFirstEdge(node + 1); edge < end; edge++) {
-            int neighbor = adjacency.getTarget(edge);
+        graph.selectExits(node, exits);
+        if (exits.getEndIndex() - exits.getFirstIndex() >= EXITS_PER_STEP && !(graph instanceof NodeGraph)) {
+            meter.addSteps((exits.getEndIndex() - exits.getFirstIndex()) / EXITS_PER_STEP);
+        }
+        for (int exit = exits.getFirstIndex(), end = exits.getEndIndex(); exit < end; exit++) {
+            int edge = exits.getEdge(exit);
+            int neighbor = graph.findVertex(adjacency.getTarget(edge));
             int neighborIndex = numbers[neighbor] - firstNumber;
             // The edges of a visited node have all been read from that end, and none of them was certain.
             if (neighborIndex >= componentIndex || (neighborIndex >= 0 && parentIndices[neighborIndex] == VISITED)) {
                 continue;
             }
             Truth value = worlds.getEdgeValue(frame, edge);
-            if (value == Truth.UNCERTAIN) {
+            if (value == Truth.UNCERTAIN
+                    || (value == Truth.TRUE && !(graph.isExact(node) && graph.isExact(neighbor)))) {
                 seeds.add(neighbor);
             } else if (value == Truth.TRUE && neighborIndex >= 0) {
                 readPathTo(worlds, frame, neighbor);

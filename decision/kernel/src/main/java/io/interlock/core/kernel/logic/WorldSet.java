@@ -23,7 +23,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The worlds that agree with some facts and with an assignment to some of the uncertain points. Immutable. */
@@ -64,6 +64,18 @@ public final class WorldSet {
 
     public IntList listAssignedPoints() {
         return new IntArrayList(assignment.keySet());
+    }
+
+    /** Returns whether a point that these worlds assign or select as active satisfies {@code predicate}. */
+    boolean hasAssumedPoint(IntPredicate predicate) {
+        return assignment.keySet().intStream().anyMatch(predicate)
+                || (selection instanceof Step.UnknownValues(IntSet activePoints)
+                        && activePoints.intStream().anyMatch(predicate));
+    }
+
+    /** Returns these worlds on facts that record no read. */
+    WorldSet withoutRecorder() {
+        return new WorldSet(facts.withRecorder(null), assignment, selection);
     }
 
     public Facts getFacts() {
@@ -112,14 +124,6 @@ public final class WorldSet {
                         && (atom.ignoredNodes() == null || !atom.ignoredNodes().contains(node));
     }
 
-    /** Returns whether, in {@code frame}, a path of one of {@code atoms} may certainly end at {@code node}. */
-    public boolean isAnyTarget(Frame frame, int node, List<Atom> atoms) {
-        return !atoms.isEmpty()
-                && atoms.stream()
-                        .anyMatch(atom ->
-                                !atom.isConnection() && isTarget(atom.withStart(frame, node), node, Truth.TRUE));
-    }
-
     /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */
     public boolean hasFeature(Frame frame, int node, int features, Truth bound) {
         return (featureIndex.getFixedFeatures(node) & features) != 0
@@ -156,7 +160,10 @@ public final class WorldSet {
         int candidates = featureIndex.getPointFeatures(point) & features;
         return switch (candidates) {
             case Feature.NONE -> false;
-            case TRAVELING_DISCONNECTOR -> facts.hasAnyFlag(point, Status.IN_TRAVEL);
+            case TRAVELING_DISCONNECTOR ->
+                facts.hasAnyFlag(point, Status.IN_TRAVEL)
+                        && !isDeadEnd(frame, facts.getModel().getNode1(point), point)
+                        && !isDeadEnd(frame, facts.getModel().getNode2(point), point);
             case UNKNOWN_DISCONNECTOR, UNKNOWN_DISCONNECTOR | TRAVELING_DISCONNECTOR ->
                 facts.hasAnyFlag(point, Status.UNKNOWN);
             case REPORTED_EARTH, REPORTED_LIVE_SENSOR ->
@@ -164,5 +171,23 @@ public final class WorldSet {
                         && getPointValue(frame, point).isAtLeast(bound);
             default -> getPointValue(frame, point).isAtLeast(bound);
         };
+    }
+
+    /**
+     * Returns true only if {@code node} reaches no infeed except through {@code disconnector}. A switch that the frame or the
+     * facts replace is the subject of a check, so it may have either position.
+     */
+    private boolean isDeadEnd(Frame frame, int node, int disconnector) {
+        boolean isDeadEnd =
+                ((featureIndex.getFixedFeatures(node) | featureIndex.getVariableFeatures(node)) & Feature.INFEED) == 0;
+        for (int edge = adjacency.getFirstEdge(node); isDeadEnd && edge < adjacency.getFirstEdge(node + 1); edge++) {
+            int device = adjacency.getElement(edge);
+            isDeadEnd = adjacency.getKind(edge).isSwitch()
+                    && (device == disconnector
+                            || (device != facts.replacedKey()
+                                    && frame.getFixedValue(device) == Truth.UNCERTAIN
+                                    && facts.getStatus(device) == 0));
+        }
+        return isDeadEnd;
     }
 }

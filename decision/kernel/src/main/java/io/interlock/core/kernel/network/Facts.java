@@ -153,8 +153,8 @@ public record Facts(
         return state.streamTravelingDevices();
     }
 
-    /** No support can express that a list is complete, so no facts agree with one that relies on it. */
-    private void recordUnwatchableRead() {
+    /** No support can express a complete list or a contracted component, so no facts agree with one that relies on either. */
+    public void recordUnwatchableRead() {
         if (recorder != null) {
             recorder.recordRequirement(state.getGridKey(), 0);
         }

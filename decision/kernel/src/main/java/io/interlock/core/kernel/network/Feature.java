@@ -32,7 +32,10 @@ public final class Feature {
     /** A terminal of a disconnector whose reading is unknown, whatever its position in a world. */
     public static final int UNKNOWN_DISCONNECTOR = 1 << 10;
 
-    /** An {@link #UNKNOWN_DISCONNECTOR} with a fresh in-travel reading. */
+    /**
+     * An {@link #UNKNOWN_DISCONNECTOR} with a fresh in-travel reading, unless it can carry no current because a terminal has
+     * nothing else but certainly open switches.
+     */
     public static final int TRAVELING_DISCONNECTOR = 1 << 11;
 
     /** A {@link #LIVE_SENSOR} that reads LIVE. */
@@ -61,5 +64,13 @@ public final class Feature {
                 | ((features & LIVE_SENSOR) == 0 ? NONE : REPORTED_LIVE_SENSOR)
                 | ((features & LOAD) == 0 ? NONE : UNHELD_LOAD)
                 | ((features & SOURCE) == 0 ? NONE : UNHELD_SOURCE);
+    }
+
+    /** Returns the features of a node that the model gives {@code fixedFeatures}, and that has {@code tags}. */
+    public static int addTagFeatures(int fixedFeatures, int tags) {
+        return fixedFeatures
+                | tags
+                | ((fixedFeatures & LOAD) != 0 && (tags & HELD_LOAD) == 0 ? UNHELD_LOAD : NONE)
+                | ((fixedFeatures & SOURCE) != 0 && (tags & HELD_SOURCE) == 0 ? UNHELD_SOURCE : NONE);
     }
 }

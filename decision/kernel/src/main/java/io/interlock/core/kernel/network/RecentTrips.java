@@ -68,7 +68,7 @@ public final class RecentTrips {
     }
 
     /** Returns the disconnectors with a command in {@code phase}, which must not be ISSUED, in ascending order. */
-    public IntList getDisconnectors(Phase phase) {
+    private IntList getDisconnectors(Phase phase) {
         return getDisconnectorSet(phase).listElements();
     }
 
@@ -89,7 +89,7 @@ public final class RecentTrips {
         return pages.trippedBreakers().isEmpty();
     }
 
-    boolean hasTripAfter(int key, long version) {
+    public boolean hasTripAfter(int key, long version) {
         return pages.trippedBreakers().contains(key) && pages.tripVersions().get(key) > version;
     }
 

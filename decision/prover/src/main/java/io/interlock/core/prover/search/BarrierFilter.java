@@ -2,9 +2,9 @@ package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.EdgeRange;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
@@ -28,10 +28,12 @@ final class BarrierFilter implements IntPredicate {
     private final PooledList preferredIndices;
 
     private boolean isTruncated;
+    private long visitCount;
 
-    BarrierFilter(Workspace workspace, WorldSet worlds, Frame frame, Barrier barrier, int maxComponentSize) {
+    BarrierFilter(SearchCache cache, Frame frame, Barrier barrier, int maxComponentSize) {
         this.maxComponentSize = maxComponentSize;
-        graph = new SearchGraph(workspace, worlds, frame, Truth.TRUE);
+        Workspace workspace = cache.workspace;
+        graph = new SearchGraph(cache, frame, Truth.TRUE);
         adjacency = graph.adjacency;
         examinedNodes = new NodeSet(workspace.pool);
         blockedNodes = new NodeSet(workspace.pool);
@@ -40,11 +42,12 @@ final class BarrierFilter implements IntPredicate {
         barrierAtom = new Atom(frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
         partialAtoms = barrier.partialAtoms();
         barrier.nodes().forEach(node -> {
-            if (examinedNodes.addNode(node)) {
-                examineComponent(node);
+            int vertex = graph.findVertex(node);
+            if (examinedNodes.addNode(vertex)) {
+                examineComponent(vertex);
                 blockComponent();
             }
-            blockedNodes.addNode(node);
+            blockedNodes.addNode(vertex);
         });
     }
 
@@ -78,16 +81,20 @@ final class BarrierFilter implements IntPredicate {
         component.addWord(start);
         preferredIndices.truncateTo(0);
         for (int head = 0; head < Math.min(component.getSize(), maxComponentSize); ) {
+            graph.requireShortSearch(visitCount++);
             graph.workspace.addVisits(1);
             int node = component.getInt(preferredIndices.getSize() == 0 ? head++ : preferredIndices.popInt());
-            if (graph.isTarget(barrierAtom, node) || graph.worlds.isAnyTarget(graph.frame, node, partialAtoms)) {
+            if (graph.isTarget(barrierAtom, node) || graph.isAnyTarget(node, partialAtoms)) {
                 return true;
             }
-            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                int neighbor = adjacency.getTarget(edge);
+            EdgeRange exits = graph.selectExits(node);
+            graph.workspace.addVisits(graph.countFurtherVisits(exits));
+            for (int index = exits.getFirstIndex(); index < exits.getEndIndex(); index++) {
+                int edge = exits.getEdge(index);
                 if (!graph.isConducting(edge)) {
                     continue;
                 }
+                int neighbor = graph.findTarget(edge);
                 if (examinedNodes.addNode(neighbor)) {
                     if (isGuided && adjacency.getSourcewardBit(edge) != 0) {
                         preferredIndices.addWord(component.getSize());

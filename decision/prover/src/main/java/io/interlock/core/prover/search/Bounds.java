@@ -3,6 +3,7 @@ package io.interlock.core.prover.search;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Domain;
@@ -16,6 +17,7 @@ import io.interlock.core.prover.search.PathFinder.Outcome;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Refutes single literals in the certain and the possible graph, lists domains, and remembers the results. */
@@ -40,6 +42,10 @@ final class Bounds {
     private final Map<Atom, Attempt> positiveAttempts = new HashMap<>();
     private final Map<Domain, Attempt> domainAttempts = new HashMap<>();
     private @Nullable SearchCache domainCache;
+    private @Nullable Bounds contracted;
+
+    /** The generation of the contraction in which {@link #contracted} is valid. */
+    private long contractedGeneration;
 
     /** The state of the search for the step that refutes one literal or lists one domain. */
     static final class Attempt {
@@ -74,22 +80,49 @@ final class Bounds {
         Step getStep() {
             if (step == null) {
                 Atom atom = requireNonNull(refutedLiteral).atom();
-                PathFinder.Result result = requireNonNull(search).getResult();
-                step = result.isFound()
-                        ? new Step.Path(atom, result.edges())
-                        : new Step.Cut(atom, result.outcome() == Outcome.TARGET_EXHAUSTED);
+                PathSearch ended = requireNonNull(search);
+                step = ended.getOutcome() == Outcome.FOUND
+                        ? ended.createPathStep()
+                        : new Step.Cut(atom, ended.getOutcome() == Outcome.TARGET_EXHAUSTED);
             }
             return step;
         }
     }
 
     Bounds(WorldSet worlds, Workspace workspace) {
-        this(new SearchCache(worlds, workspace), Truth.UNCERTAIN);
+        this(
+                new SearchCache(
+                        worlds,
+                        workspace,
+                        null,
+                        workspace.traversal().getGraphs().getNodeStepLimit()),
+                Truth.UNCERTAIN);
     }
 
     private Bounds(SearchCache cache, Truth possibleBound) {
         this.cache = cache;
         this.possibleBound = possibleBound;
+    }
+
+    /**
+     * Returns the result of {@code search} on single nodes if none of its searches is long, and else on the contracted graph. Throws {@link
+     * Budget.ExhaustedException} at the end of {@code budget}.
+     */
+    <T extends @Nullable Object> T runSearch(Budget budget, BiFunction<Bounds, Budget, T> search) {
+        Workspace workspace = cache.workspace;
+        if (!workspace.prefersContraction()) {
+            try {
+                return search.apply(this, budget);
+            } catch (SearchCache.LongSearchException e) {
+                budget.requireSteps();
+            }
+        }
+        long generation = workspace.prepareContraction(cache.worlds.getFacts());
+        if (contracted == null || contractedGeneration != generation) {
+            contracted = new Bounds(new SearchCache(cache.worlds, workspace, Level.GRID), possibleBound);
+            contractedGeneration = generation;
+        }
+        return search.apply(contracted, budget);
     }
 
     /** Returns exact bounds for the world in which, of the uncertain points, just {@code activePoints} are active. */
@@ -195,9 +228,8 @@ final class Bounds {
     /** A domain is defined on all worlds of the facts. */
     private SearchCache getDomainCache() {
         if (domainCache == null) {
-            domainCache = cache.worlds.hasAssumptions()
-                    ? new SearchCache(new WorldSet(cache.worlds.getFacts()), cache.workspace)
-                    : cache;
+            domainCache =
+                    cache.worlds.hasAssumptions() ? cache.withWorlds(new WorldSet(cache.worlds.getFacts())) : cache;
         }
         return domainCache;
     }

@@ -60,6 +60,9 @@ final class ConjunctionSolver {
     /** {@code steps} end any case that requires all literals of {@code core}. */
     record Refuted(Set<Literal> core, List<Step> steps) implements Result {}
 
+    /** {@code search} has found the certain path that the negative {@code literal} denies. */
+    private record ForbiddenPath(Literal literal, PathSearch search) {}
+
     ConjunctionSolver(List<Literal> literals, Budget budget) {
         this.literals = literals;
         this.budget = budget;
@@ -72,15 +75,16 @@ final class ConjunctionSolver {
         Budget.requireDepth(depth);
         WorldSet worlds = cache.worlds;
         budget.addSteps(Budget.STEPS_PER_FORMULA * literals.size());
-        Refuted refuted = worlds.listAssignedPoints().isEmpty() ? null : findForbiddenPath(cache);
-        if (refuted != null) {
-            return refuted;
+        ForbiddenPath forbidden = worlds.listAssignedPoints().isEmpty() ? null : findForbiddenPath(cache);
+        if (forbidden != null) {
+            return new Refuted(
+                    Set.of(forbidden.literal), List.of(forbidden.search.createPathStep(), new Step.Contradiction()));
         }
         List<Literal> uncertain = new ArrayList<>(positives);
         uncertain.removeIf(literal -> isImplied(literal.atom(), worlds)
                 || budget.findPath(cache, literal.atom(), Truth.TRUE, PathRouter.CERTAIN_PATH_VISITS)
                         .isFound());
-        refuted = findBlockedPath(cache, uncertain, SHORT_SEARCH_VISITS);
+        Refuted refuted = findBlockedPath(cache, uncertain, SHORT_SEARCH_VISITS);
         if (refuted != null) {
             return refuted;
         }
@@ -98,7 +102,7 @@ final class ConjunctionSolver {
             points.clear();
             blocked = router.closePaths(cache, uncertain, points);
         }
-        Refuted violation =
+        ForbiddenPath violation =
                 blocked != null || points.isEmpty() ? null : findForbiddenPath(cache.withValues(points, true));
         if (blocked == null && violation == null) {
             return new Satisfied(points);
@@ -124,11 +128,11 @@ final class ConjunctionSolver {
     }
 
     /** Returns the first of {@code points} that the forbidden path of {@code violation}, if any, uses. */
-    private static int selectPoint(WorldSet worlds, IntList points, @Nullable Refuted violation) {
-        if (violation != null && violation.steps().getFirst() instanceof Step.Path path) {
+    private static int selectPoint(WorldSet worlds, IntList points, @Nullable ForbiddenPath violation) {
+        if (violation != null) {
             Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
-            for (int edge : path.edges().toIntArray()) {
-                if (worlds.getEdgeValue(path.atom().frame(), edge) == Truth.UNCERTAIN) {
+            for (int edge : violation.search.getResult().edges().toIntArray()) {
+                if (worlds.getEdgeValue(violation.literal.atom().frame(), edge) == Truth.UNCERTAIN) {
                     return adjacency.getElement(edge);
                 }
             }
@@ -233,7 +237,7 @@ final class ConjunctionSolver {
         return IdIndex.ABSENT;
     }
 
-    private @Nullable Refuted findForbiddenPath(SearchCache cache) {
+    private @Nullable ForbiddenPath findForbiddenPath(SearchCache cache) {
         Map<Literal, PathSearch> pending = new LinkedHashMap<>();
         negatives.forEach(literal -> pending.put(literal, cache.startSearch(literal.atom(), Truth.TRUE)));
         for (long visitLimit = SHORT_SEARCH_VISITS; !pending.isEmpty(); visitLimit *= Bounds.LIMIT_FACTOR) {
@@ -243,9 +247,7 @@ final class ConjunctionSolver {
                 Map.Entry<Literal, PathSearch> entry = iterator.next();
                 PathFinder.Outcome outcome = budget.advanceSearch(entry.getValue(), visitLimit);
                 if (outcome == PathFinder.Outcome.FOUND) {
-                    Step path = new Step.Path(
-                            entry.getKey().atom(), entry.getValue().getResult().edges());
-                    return new Refuted(Set.of(entry.getKey()), List.of(path, new Step.Contradiction()));
+                    return new ForbiddenPath(entry.getKey(), entry.getValue());
                 }
                 if (outcome != PathFinder.Outcome.LIMIT_REACHED) {
                     iterator.remove();
@@ -288,7 +290,7 @@ final class ConjunctionSolver {
      * both ends finds that path far sooner, and as a literal it moves the barrier to where the cut enters the grid.
      */
     private Step.@Nullable Path findPathToBarrier(SearchCache cache, List<CutSearch> cuts, long visitLimit) {
-        if (visitLimit < MIN_FLOOD_VISITS || literals.size() >= MAX_LITERAL_COUNT) {
+        if (cache.level != null || visitLimit < MIN_FLOOD_VISITS || literals.size() >= MAX_LITERAL_COUNT) {
             return null;
         }
         for (CutSearch cut : cuts.reversed()) {

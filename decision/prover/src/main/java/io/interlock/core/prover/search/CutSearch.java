@@ -64,7 +64,9 @@ final class CutSearch {
             graph.workspace.addVisits((region.getAcceptedCount() - examinedCount) / Workspace.VISITS_PER_STEP);
             for (; examinedCount < region.getAcceptedCount(); examinedCount++) {
                 int node = region.getAcceptedNode(examinedCount);
-                if (remainder.isConnection() ? node == remainder.target() : graph.isTarget(remainder, node)) {
+                if (remainder.isConnection()
+                        ? node == graph.findVertex(remainder.target())
+                        : graph.isTarget(remainder, node)) {
                     return Truth.FALSE;
                 }
             }

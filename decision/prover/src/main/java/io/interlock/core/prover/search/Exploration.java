@@ -1,6 +1,7 @@
 package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.EdgeRange;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import java.util.function.IntPredicate;
@@ -26,7 +27,6 @@ final class Exploration {
 
     private int queueHead;
     private int expandedCount;
-    private boolean isSaved;
 
     /** A {@code key} that is no node leaves it without a start. Unless {@code region} is null, it stays within that. */
     Exploration(SearchGraph graph, int key, @Nullable IntPredicate region) {
@@ -43,8 +43,9 @@ final class Exploration {
     }
 
     void addStart(int node) {
-        if ((region == null || region.test(node)) && reachedNodes.addNode(node)) {
-            entries.addWord(node);
+        int vertex = graph.findVertex(node);
+        if ((region == null || region.test(vertex)) && reachedNodes.addNode(vertex)) {
+            entries.addWord(vertex);
         }
     }
 
@@ -70,9 +71,11 @@ final class Exploration {
 
     /** Expands a batch of nodes, up to {@code visitLimit} in all: each time the oldest or, if {@code isGuided}, one that leads toward a source. */
     void expandNodes(long visitLimit, boolean isGuided) {
+        graph.requireShortSearch(expandedCount);
         // A long search looks for its end less often, and so overshoots a little.
         long maxCount = Math.min(visitLimit - expandedCount, Math.min(2 + expandedCount / 8, MAX_BATCH_SIZE));
         int count = 0;
+        int furtherCount = 0;
         for (; count < maxCount && !isExhausted(); count++, expandedCount++) {
             int number = isGuided && preferredNumbers.getSize() > 0 ? preferredNumbers.popInt() : queueHead++;
             while ((entries.getWord(number) & EXPANDED_FLAG) != 0) {
@@ -80,12 +83,18 @@ final class Exploration {
             }
             int node = getNode(number);
             entries.setWord(number, entries.getWord(number) | EXPANDED_FLAG);
-            int endEdge = adjacency.getFirstEdge(node + 1);
-            // No predictor knows which switches are closed, so this loop does not branch on them.
-            for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
-                int neighbor = adjacency.getTarget(edge);
+            EdgeRange exits = graph.selectExits(node);
+            furtherCount += graph.countFurtherVisits(exits);
+            // No predictor knows which switches are closed, so a search of single nodes does not branch on them.
+            boolean skipsOpenEdges = region != null || graph.isContracted;
+            for (int index = exits.getFirstIndex(), end = exits.getEndIndex(); index < end; index++) {
+                int edge = exits.getEdge(index);
                 int passes = graph.getConductingBit(edge);
-                if (region != null && passes != 0 && !region.test(neighbor)) {
+                if (skipsOpenEdges && passes == 0) {
+                    continue;
+                }
+                int neighbor = graph.findTarget(edge);
+                if (region != null && !region.test(neighbor)) {
                     continue;
                 }
                 int isNew = reachedNodes.addNodeIf(neighbor, passes);
@@ -95,7 +104,7 @@ final class Exploration {
                 entries.addWordIf(((number + 1L) << Integer.SIZE) | neighbor, isNew);
             }
         }
-        graph.workspace.addVisits(count);
+        graph.workspace.addVisits(count + furtherCount);
     }
 
     /** Returns whether it has reached all nodes within {@code visitLimit} expansions. */
@@ -140,14 +149,6 @@ final class Exploration {
         return number;
     }
 
-    /** Adds this exhausted search to the {@link IslandCache}, if it is a whole large component. */
-    void saveIsland() {
-        if (getSize() >= IslandCache.MIN_NODE_COUNT && key >= 0 && region == null && !isSaved) {
-            isSaved = true;
-            graph.workspace.islands.addIsland(this);
-        }
-    }
-
     int findNumber(int node) {
         int number = getSize() - 1;
         while (getNode(number) != node) {
@@ -161,10 +162,11 @@ final class Exploration {
     }
 
     private int findEdge(int origin, int target) {
-        int edge = adjacency.getFirstEdge(origin);
-        while (adjacency.getTarget(edge) != target || !graph.isConducting(edge)) {
-            edge++;
+        EdgeRange exits = graph.selectExits(origin);
+        int index = exits.getFirstIndex();
+        while (graph.findTarget(exits.getEdge(index)) != target || !graph.isConducting(exits.getEdge(index))) {
+            index++;
         }
-        return edge;
+        return exits.getEdge(index);
     }
 }

@@ -7,7 +7,7 @@ import io.interlock.core.kernel.logic.Formula;
 interface FormulaSolver {
     FormulaSolver SEARCHING = (formula, bounds, budget) -> {
         try {
-            return new CaseSearch(formula, bounds, budget).findSolution();
+            return bounds.runSearch(budget, (scope, part) -> new CaseSearch(formula, scope, part).findSolution());
         } catch (Budget.ExhaustedException e) {
             return new Solution.Undecided();
         }

@@ -55,10 +55,12 @@ final class FormulaTree {
     /** Returns the world of {@code activePoints} if it satisfies {@code formula} within {@code budget}, or else null. */
     static Solution.@Nullable Witness evaluateWorld(
             Formula formula, Bounds bounds, IntList activePoints, Budget budget) {
-        FormulaTree tree = new FormulaTree(formula, bounds, budget);
-        Bounds world = bounds.restrictToWorld(activePoints);
         try {
-            return tree.findViolatedNode(world) == null ? tree.createWitness(activePoints, world) : null;
+            return bounds.<Solution.@Nullable Witness>runSearch(budget, (scope, part) -> {
+                FormulaTree tree = new FormulaTree(formula, scope, part);
+                Bounds world = scope.restrictToWorld(activePoints);
+                return tree.findViolatedNode(world) == null ? tree.createWitness(activePoints, world) : null;
+            });
         } catch (Budget.ExhaustedException e) {
             return null;
         }
@@ -460,7 +462,7 @@ final class FormulaTree {
                 number--;
             }
             if (number >= 0) {
-                int element = zone.getNode(number);
+                int element = graph.findTargetNode(atom, zone.getNode(number));
                 IntList nodes = instances.computeIfAbsent(domain, unused -> new IntArrayList());
                 if (!nodes.contains(element)) {
                     nodes.add(element);

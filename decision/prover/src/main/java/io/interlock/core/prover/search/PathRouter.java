@@ -55,7 +55,7 @@ final class PathRouter {
             if (!path.isFound()) {
                 return literal;
             }
-            addUncertainPoints(current.worlds, atom, path, points);
+            addUncertainPoints(current.getGraph(atom.frame(), Truth.UNCERTAIN), atom, path, points);
         }
         return null;
     }
@@ -65,13 +65,14 @@ final class PathRouter {
         WorldSet worlds = cache.worlds;
         Barrier barrier = Barrier.deriveFrom(literals, atom, worlds);
         PathFinder.Result path = findPathAvoiding(cache, atom.withoutFeatures(barrier.features()), barrier);
-        WorldSet closed = worlds.withValues(points, true);
-        BarrierFilter filter = createFilter(closed, atom, Barrier.deriveFrom(literals, atom, closed));
+        SearchCache closed = cache.withValues(points, true);
+        BarrierFilter filter = createFilter(closed, atom, Barrier.deriveFrom(literals, atom, closed.worlds));
+        SearchGraph graph = cache.getGraph(atom.frame(), Truth.UNCERTAIN);
         Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
         IntList nodes = new IntArrayList();
         path.edges().forEach(edge -> {
             // The nodes of one certain component are equivalent.
-            if (worlds.getEdgeValue(atom.frame(), edge) == Truth.UNCERTAIN && !filter.test(adjacency.getTarget(edge))) {
+            if (worlds.getEdgeValue(atom.frame(), edge) == Truth.UNCERTAIN && !filter.test(graph.findTarget(edge))) {
                 nodes.add(adjacency.getTarget(edge));
             }
         });
@@ -79,15 +80,16 @@ final class PathRouter {
     }
 
     /** Adds the points of {@code path}, from its start, that are uncertain in {@code worlds}. */
-    static void addUncertainPoints(WorldSet worlds, Atom atom, PathFinder.Result path, IntList points) {
+    private static void addUncertainPoints(SearchGraph graph, Atom atom, PathFinder.Result path, IntList points) {
+        WorldSet worlds = graph.worlds;
         GridModel model = worlds.getFacts().getModel();
         path.edges().forEach(edge -> {
             if (worlds.getEdgeValue(atom.frame(), edge) == Truth.UNCERTAIN) {
                 points.add(model.getAdjacency().getElement(edge));
             }
         });
-        if (!worlds.isTarget(atom, path.endNode(), Truth.TRUE)) {
-            model.getShuntPoints(path.endNode())
+        if (!graph.vertices.isTarget(worlds, atom, path.endNode(), Truth.TRUE)) {
+            model.getShuntPoints(graph.findTargetNode(atom, path.endNode()))
                     .intStream()
                     .filter(point -> worlds.givesFeature(atom.frame(), point, atom.features(), Truth.UNCERTAIN))
                     .limit(1)
@@ -96,29 +98,24 @@ final class PathRouter {
     }
 
     private PathFinder.Result findPathAvoiding(SearchCache cache, Atom atom, Barrier barrier) {
-        WorldSet worlds = cache.worlds;
         if (barrier.equals(Barrier.NONE)) {
             // The order of a shared search depends on the rules that had a cached proof, and the world must not.
-            return budget.findPath(new SearchCache(worlds, cache.workspace), atom, Truth.UNCERTAIN, Long.MAX_VALUE);
+            return budget.findPath(cache.withWorlds(cache.worlds), atom, Truth.UNCERTAIN, Long.MAX_VALUE);
         }
         if (barrier.nodes().contains(atom.start())) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
         }
-        BarrierFilter filter = createFilter(worlds, atom, barrier);
-        PathFinder.Result path =
-                budget.getWorkspace().pathFinder().findPathWithin(worlds, atom, budget.requireVisits(), filter);
+        BarrierFilter filter = createFilter(cache, atom, barrier);
+        PathFinder.Result path = PathFinder.findPathWithin(
+                new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN), atom, budget.requireVisits(), filter);
         hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
         budget.requireSteps();
         return path;
     }
 
-    private BarrierFilter createFilter(WorldSet worlds, Atom atom, Barrier barrier) {
+    private BarrierFilter createFilter(SearchCache cache, Atom atom, Barrier barrier) {
         budget.usesLongFilters |= Workspace.VISITS_PER_STEP * budget.getUsedSteps() > LONG_COMPONENT_SIZE;
         return new BarrierFilter(
-                budget.getWorkspace(),
-                worlds,
-                atom.frame(),
-                barrier,
-                budget.usesLongFilters ? LONG_COMPONENT_SIZE : SHORT_COMPONENT_SIZE);
+                cache, atom.frame(), barrier, budget.usesLongFilters ? LONG_COMPONENT_SIZE : SHORT_COMPONENT_SIZE);
     }
 }

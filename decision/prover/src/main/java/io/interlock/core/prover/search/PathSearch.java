@@ -1,6 +1,7 @@
 package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.search.PathFinder.Outcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,9 +14,6 @@ final class PathSearch {
 
     private static final int TARGETS_PER_VISIT = 8;
 
-    /** After this many visits, the search consults the {@link IslandCache}. */
-    private static final int FIRST_ISLAND_VISITS = 64;
-
     private final SearchGraph graph;
     private final Atom atom;
     private final Exploration forward;
@@ -25,7 +23,7 @@ final class PathSearch {
 
     private int backwardCount;
     private long nextListingCount;
-    private long nextIslandCount = FIRST_ISLAND_VISITS;
+
     /** The number of nodes around the end that has no path. */
     private int cutSize;
 
@@ -58,8 +56,7 @@ final class PathSearch {
                 endExhausted(Outcome.START_EXHAUSTED, forward);
             } else if (other != null && other.isExhausted()) {
                 endExhausted(Outcome.TARGET_EXHAUSTED, other);
-            } else if (forward.getExpandedCount() >= nextIslandCount) {
-                searchAroundIsland();
+
             } else if (other == null) {
                 if (forward.getExpandedCount() >= visitLimit) {
                     break;
@@ -73,6 +70,10 @@ final class PathSearch {
                 side.expandNodes(visitLimit - visitLimit / 2, false);
             }
         }
+        return outcome;
+    }
+
+    Outcome getOutcome() {
         return outcome;
     }
 
@@ -94,6 +95,13 @@ final class PathSearch {
         return new PathFinder.Result(outcome, IntArrayList.wrap(edges), endNode);
     }
 
+    /** For a search that has found a path, returns the step that proves its atom. */
+    Step createPathStep() {
+        return graph.isContracted
+                ? new Step.Component(atom)
+                : new Step.Path(atom, getResult().edges());
+    }
+
     /** For a search that has ended, returns the number of nodes that the kernel visits to check its result. */
     int getProofSize() {
         return outcome == Outcome.FOUND
@@ -102,23 +110,9 @@ final class PathSearch {
     }
 
     private void endExhausted(Outcome newOutcome, Exploration side) {
-        side.saveIsland();
+
         outcome = newOutcome;
         cutSize = side.getSize();
-    }
-
-    /** Ends the search if an island and all that it reaches have one end of the path, but not the other. */
-    private void searchAroundIsland() {
-        IslandCache.Island island = graph.workspace.islands.findIsland(atom);
-        if (island != null && nextIslandCount < island.getMinVisitCount()) {
-            nextIslandCount = island.getMinVisitCount();
-            return;
-        }
-        nextIslandCount = Long.MAX_VALUE;
-        cutSize = island == null ? 0 : island.findCutSize(graph, atom);
-        if (island != null && cutSize > 0) {
-            outcome = island.containsNode(atom.start()) ? Outcome.START_EXHAUSTED : Outcome.TARGET_EXHAUSTED;
-        }
     }
 
     /** Examines the nodes that either side has reached since the last call, also for other atoms. */

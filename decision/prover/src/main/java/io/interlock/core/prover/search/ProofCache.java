@@ -188,11 +188,6 @@ public final class ProofCache {
         }
 
         @Override
-        public boolean requestsWideRegions(Claim conflict) {
-            return search.requestsWideRegions(conflict);
-        }
-
-        @Override
         public boolean requestsPermitProof(Claim conflict) {
             return search.requestsPermitProof(conflict);
         }

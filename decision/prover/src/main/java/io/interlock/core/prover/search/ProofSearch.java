@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.Prover;
+import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -17,14 +19,13 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,9 +45,6 @@ public final class ProofSearch implements Prover {
     /** The steps for a proof that only saves later work. */
     private static final long OPTIONAL_SEARCH_STEPS = 1_500;
 
-    /** The steps for the conflict of a state rule before the kernel widens its regions. */
-    private static final long EARLY_CONFLICT_STEPS = 8_000;
-
     private final Workspace workspace;
     private long stepLimit;
     private final Predicate<ReasonCode> isLocked;
@@ -58,9 +56,6 @@ public final class ProofSearch implements Prover {
 
     /** The results for conflicts whose proof the kernel has not asked for yet. */
     private final IdentityHashMap<Claim, Solution> earlySolutions = new IdentityHashMap<>(1);
-
-    /** The rules for which a conflict has needed more than {@link #EARLY_CONFLICT_STEPS}. */
-    private final Set<ReasonCode> costlyRules = EnumSet.noneOf(ReasonCode.class);
 
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
@@ -94,6 +89,10 @@ public final class ProofSearch implements Prover {
 
     @Override
     public List<Step> findProof(Claim claim) {
+        boolean needsSupport = claim.kind() == Claim.Kind.COMMAND_PASSES
+                || claim.kind() == Claim.Kind.PERMIT_PASSES
+                || claim.kind() == Claim.Kind.PERMIT_STILL_PASSES;
+        workspace.setNeedsSupport(needsSupport);
         Solution solution = switch (claim.kind()) {
             case PASSES_AFTER_OPENING, PASSES_AFTER_RECLOSE -> solveFormula(claim.formula(), claim.facts());
             case PASSES_WITHOUT_SENSORS -> solveBriefly(claim.formula(), claim.facts());
@@ -107,6 +106,10 @@ public final class ProofSearch implements Prover {
                         new Budget(workspace, Math.min(stepLimit, OPTIONAL_SEARCH_STEPS)));
             case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
         };
+        workspace.setNeedsSupport(false);
+        if (needsSupport && solution instanceof Solution.Proof(List<Step> steps)) {
+            solution = new Solution.Proof(expandPaths(steps, claim.facts()));
+        }
         putSolution(claim, solution);
         if (claim.kind() == Claim.Kind.COMMAND_PASSES
                 && solution instanceof Solution.Witness
@@ -116,6 +119,25 @@ public final class ProofSearch implements Prover {
             remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
+    }
+
+    /** Replaces each component before the first case by a path, which a support can have. */
+    private List<Step> expandPaths(List<Step> steps, Facts facts) {
+        List<Step> expanded = steps;
+        for (int index = 0; index < steps.size(); index++) {
+            if (steps.get(index) instanceof Step.Component(Atom atom)) {
+                PathFinder.Result path =
+                        workspace.pathFinder().findPath(new WorldSet(facts), atom, Truth.TRUE, Long.MAX_VALUE);
+                expanded = new ArrayList<>(expanded);
+                expanded.set(index, path.isFound() ? new Step.Path(atom, path.edges()) : steps.get(index));
+            } else if (!(steps.get(index) instanceof Step.Path
+                    || steps.get(index) instanceof Step.Cut
+                    || steps.get(index) instanceof Step.Enumeration
+                    || steps.get(index) instanceof Step.Instances)) {
+                break;
+            }
+        }
+        return expanded;
     }
 
     private Solution proveViolation(Claim claim) {
@@ -196,28 +218,6 @@ public final class ProofSearch implements Prover {
         return routed == null ? search.getRegionStepLimit() : 0;
     }
 
-    /** A dispatched close at a silent station needs cases for each unknown switch there, even if it is far from the command. */
-    @Override
-    public boolean requestsWideRegions(Claim conflict) {
-        if (!ReasonCode.STATE_RULES.contains(conflict.rule()) || isExhausted()) {
-            return false;
-        }
-        if (!costlyRules.contains(conflict.rule())) {
-            Budget budget = new Budget(workspace, Math.min(remainingConflictSteps, EARLY_CONFLICT_STEPS));
-            if (lastViolation != null) {
-                suggestWorld(conflict, lastViolation.activePoints());
-            }
-            Solution early = earlySolutions.computeIfAbsent(
-                    conflict, unused -> solveWithin(conflict.formula(), conflict.facts(), budget));
-            remainingConflictSteps -= budget.getUsedSteps();
-            if (early instanceof Solution.Undecided) {
-                earlySolutions.remove(conflict);
-                costlyRules.add(conflict.rule());
-            }
-        }
-        return costlyRules.contains(conflict.rule());
-    }
-
     /** Another request may have left that proof in the cache, so without a search for it the verdict would depend on them. */
     @Override
     public boolean requestsPermitProof(Claim conflict) {
@@ -279,11 +279,13 @@ public final class ProofSearch implements Prover {
 
     /** Returns true only if {@code formula} is false where, of the uncertain points, just {@code activePoints} are active. */
     public boolean isFalseInWorld(Formula formula, Facts facts, IntList activePoints) {
-        Bounds bounds = getBounds(facts);
         try {
-            return new FormulaTree(formula, bounds, createShortBudget(0))
-                            .findViolatedNode(bounds.restrictToWorld(activePoints))
-                    != null;
+            return getBounds(facts)
+                    .runSearch(
+                            createShortBudget(0),
+                            (bounds, budget) -> new FormulaTree(formula, bounds, budget)
+                                            .findViolatedNode(bounds.restrictToWorld(activePoints))
+                                    != null);
         } catch (Budget.ExhaustedException e) {
             return false;
         }

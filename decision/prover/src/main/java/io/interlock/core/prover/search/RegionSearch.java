@@ -2,6 +2,7 @@ package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.EdgeRange;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Adjacency;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,6 +25,8 @@ final class RegionSearch {
     private final Barrier barrier;
     private final Atom barrierAtom;
     private final int[] barrierNodes;
+    private final int[] barrierVertices;
+    private final int firstStart;
 
     /** The parts of the barrier that have blocked a component. */
     private final IntSet usedNodes = new IntArraySet();
@@ -42,6 +46,9 @@ final class RegionSearch {
     private int seedCountBeforeComponent;
     private long visitCount;
 
+    /** The work of the latest expansion beyond one visit, which is not yet charged. */
+    private int furtherVisitCount;
+
     /** {@code certain} and {@code possible} are the two graphs of one frame. */
     RegionSearch(SearchGraph certain, SearchGraph possible, IntList starts, Barrier barrier) {
         this.certain = certain;
@@ -49,6 +56,9 @@ final class RegionSearch {
         adjacency = certain.adjacency;
         barrierAtom = new Atom(certain.frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
         barrierNodes = barrier.nodes().toIntArray();
+        barrierVertices = new int[barrierNodes.length];
+        Arrays.setAll(barrierVertices, index -> certain.findVertex(barrierNodes[index]));
+        firstStart = starts.isEmpty() ? IdIndex.ABSENT : starts.getInt(0);
         this.barrier = barrier;
         ArrayPool pool = certain.workspace.pool;
         reachedNodes = new NodeSet(pool);
@@ -56,7 +66,7 @@ final class RegionSearch {
         nodes = new PooledList(pool);
         seeds = new PooledList(pool);
         for (int index = 0; index < starts.size(); index++) {
-            seeds.addWord(starts.getInt(index));
+            seeds.addWord(certain.findVertex(starts.getInt(index)));
         }
     }
 
@@ -70,7 +80,7 @@ final class RegionSearch {
 
     /** For a search with one start, returns whether it has these arguments. */
     boolean hasOrigin(int start, Barrier other) {
-        return seeds.getInt(0) == start && barrier.features() == other.features() && barrier.equals(other);
+        return firstStart == start && barrier.features() == other.features() && barrier.equals(other);
     }
 
     /** Returns the connections that would each block the certain component that is being examined, if it has {@code minNodeCount} nodes. */
@@ -104,8 +114,11 @@ final class RegionSearch {
     /** Continues until it has accepted more nodes, is complete, or has visited {@code visitLimit} nodes in all. */
     void advanceTo(long visitLimit) {
         while (visitCount < visitLimit && startComponent()) {
+            certain.requireShortSearch(visitCount);
+            int count = 1 + furtherVisitCount;
+            furtherVisitCount = 0;
+            certain.workspace.addVisits(count);
             visitCount++;
-            certain.workspace.addVisits(1);
             if (!expandNode(nodes.getInt(expandedCount++))) {
                 for (int index = acceptedCount; index < nodes.getSize(); index++) {
                     blockedNodes.addNode(nodes.getInt(index));
@@ -134,9 +147,9 @@ final class RegionSearch {
 
     /** Returns false if {@code node} certainly reaches the barrier. */
     private boolean expandNode(int node) {
-        for (int barrierNode : barrierNodes) {
-            if (node == barrierNode) {
-                usedNodes.add(node);
+        for (int index = 0; index < barrierVertices.length; index++) {
+            if (node == barrierVertices[index]) {
+                usedNodes.add(barrierNodes[index]);
                 return false;
             }
         }
@@ -144,15 +157,17 @@ final class RegionSearch {
             usedFeatures = barrierAtom.features();
             return false;
         }
-        if (certain.worlds.isAnyTarget(certain.frame, node, barrier.partialAtoms())) {
+        if (certain.isAnyTarget(node, barrier.partialAtoms())) {
             usesPartialAtoms = true;
             return false;
         }
         int preferredIndex = IdIndex.ABSENT;
         boolean isGuided = (barrierAtom.features() & Feature.SOURCES) != 0;
-        int endEdge = adjacency.getFirstEdge(node + 1);
-        for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
-            int neighbor = adjacency.getTarget(edge);
+        EdgeRange exits = certain.selectExits(node);
+        furtherVisitCount += certain.countFurtherVisits(exits);
+        for (int index = exits.getFirstIndex(), end = exits.getEndIndex(); index < end; index++) {
+            int edge = exits.getEdge(index);
+            int neighbor = certain.findTarget(edge);
             if (certain.isConducting(edge)) {
                 if (reachedNodes.addNode(neighbor)) {
                     if (preferredIndex == IdIndex.ABSENT && isGuided && adjacency.getSourcewardBit(edge) != 0) {

@@ -1,5 +1,6 @@
 package io.interlock.core.prover.search;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Frame;
@@ -17,6 +18,11 @@ final class SearchCache {
     final WorldSet worlds;
     final Workspace workspace;
 
+    /** Null for the graphs of single nodes. */
+    final @Nullable Level level;
+
+    final long maxVisitCount;
+
     private final Map<Frame, FrameSearches> searchesByFrame = new HashMap<>();
 
     private static final class FrameSearches {
@@ -29,26 +35,45 @@ final class SearchCache {
         final List<RegionSearch> regions = new ArrayList<>();
     }
 
-    SearchCache(WorldSet worlds, Workspace workspace) {
+    /** Ends the attempt to solve a formula on single nodes. */
+    static final class LongSearchException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        LongSearchException() {
+            super(null, null, false, false);
+        }
+    }
+
+    SearchCache(WorldSet worlds, Workspace workspace, @Nullable Level level) {
+        this(worlds, workspace, level, Long.MAX_VALUE);
+    }
+
+    /** A search that the contraction could shorten throws {@link LongSearchException} after {@code maxVisitCount} nodes. */
+    SearchCache(WorldSet worlds, Workspace workspace, @Nullable Level level, long maxVisitCount) {
+        this.maxVisitCount = maxVisitCount;
+        this.level = level;
         this.worlds = worlds;
         this.workspace = workspace;
     }
 
     /** Returns an empty cache for the worlds in which {@code points} have the value {@code isActive}. */
     SearchCache withValues(IntList points, boolean isActive) {
-        return points.isEmpty() ? this : new SearchCache(worlds.withValues(points, isActive), workspace);
+        return points.isEmpty() ? this : withWorlds(worlds.withValues(points, isActive));
+    }
+
+    /** Returns an empty cache on the same level. */
+    SearchCache withWorlds(WorldSet newWorlds) {
+        return new SearchCache(newWorlds, workspace, level, maxVisitCount);
     }
 
     SearchGraph getGraph(Frame frame, Truth bound) {
         FrameSearches searches = getSearches(frame);
 
         if (bound == Truth.TRUE) {
-            searches.certain =
-                    searches.certain == null ? new SearchGraph(workspace, worlds, frame, bound) : searches.certain;
+            searches.certain = searches.certain == null ? new SearchGraph(this, frame, bound) : searches.certain;
             return searches.certain;
         }
-        searches.possible =
-                searches.possible == null ? new SearchGraph(workspace, worlds, frame, bound) : searches.possible;
+        searches.possible = searches.possible == null ? new SearchGraph(this, frame, bound) : searches.possible;
         return searches.possible;
     }
 

@@ -4,8 +4,12 @@ import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.EdgeRange;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Graph;
+import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.NodeGraph;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -32,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchGraph {
     private static final int KIND_COUNT = EdgeKind.values().length;
+    private static final int EXITS_PER_VISIT = 4;
     private static final int KNOWN_READING_STATUSES = IntStream.range(0, Integer.SIZE)
             .map(status -> (status & Status.UNKNOWN) == 0 ? 1 << status : 0)
             .sum();
@@ -42,6 +47,10 @@ final class SearchGraph {
     final Workspace workspace;
     final Adjacency adjacency;
 
+    final Graph vertices;
+    final boolean isContracted;
+    private final EdgeRange exits = new EdgeRange();
+    private final long maxVisitCount;
     private final NetworkState state;
 
     /** Has the bit {@code point % 64} for each point whose value may not follow from its status in the state. */
@@ -58,15 +67,20 @@ final class SearchGraph {
     private final List<Exploration> explorations = new ArrayList<>(4);
 
     /** An edge or a feature counts if its value is at least {@code bound}. */
-    SearchGraph(Workspace workspace, WorldSet worlds, Frame frame, Truth bound) {
-        this.workspace = workspace;
-        this.worlds = worlds;
+    SearchGraph(SearchCache cache, Frame frame, Truth bound) {
+        workspace = cache.workspace;
+        worlds = cache.worlds;
         this.frame = frame;
         this.bound = bound;
         Facts facts = worlds.getFacts();
         state = facts.state();
 
         adjacency = facts.getModel().getAdjacency();
+        vertices = cache.level == null
+                ? NodeGraph.of(facts)
+                : workspace.traversal().getGraphs().selectGraph(facts, frame, cache.level);
+        isContracted = !(vertices instanceof NodeGraph);
+        maxVisitCount = GraphSelector.canContract(frame.view()) ? cache.maxVisitCount : Long.MAX_VALUE;
         long points = facts.replacedKey() == IdIndex.ABSENT ? 0 : 1L << facts.replacedKey();
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
             points |= 1L << position.device();
@@ -93,8 +107,40 @@ final class SearchGraph {
 
     Exploration getExploration(int start) {
 
-        Exploration exploration = findExploration(start);
-        return exploration == null ? addExploration(start) : exploration;
+        int vertex = findVertex(start);
+        Exploration exploration = findExploration(vertex);
+        return exploration == null ? addExploration(vertex) : exploration;
+    }
+
+    /** A search that has made {@code visitCount} visits calls this before it continues. */
+    void requireShortSearch(long visitCount) {
+        if (visitCount >= maxVisitCount) {
+            throw new SearchCache.LongSearchException();
+        }
+    }
+
+    int findVertex(int node) {
+        return isContracted ? vertices.findVertex(node) : node;
+    }
+
+    /** Returns the vertex that {@code edge} leads to. */
+    int findTarget(int edge) {
+        return findVertex(adjacency.getTarget(edge));
+    }
+
+    /** The result is valid until the next call. */
+    EdgeRange selectExits(int vertex) {
+        vertices.selectExits(vertex, exits);
+        return exits;
+    }
+
+    /** Returns the visits that reading {@code range} costs beyond that of its vertex. */
+    int countFurtherVisits(EdgeRange range) {
+        return isContracted ? (range.getEndIndex() - range.getFirstIndex()) / EXITS_PER_VISIT : 0;
+    }
+
+    boolean isAnyTarget(int vertex, List<Atom> atoms) {
+        return !atoms.isEmpty() && vertices.isAnyTarget(worlds, frame, vertex, atoms);
     }
 
     /** Returns the search from all nodes with one of {@code features}, or null unless they are at most {@code maxCount}. */
@@ -126,7 +172,7 @@ final class SearchGraph {
         workspace.addVisits(candidates.size());
         IntList targets = new IntArrayList(candidates.size());
         for (int index = 0; index < candidates.size(); index++) {
-            if (isTarget(atom, candidates.getInt(index))) {
+            if (isTargetNode(atom, candidates.getInt(index))) {
                 targets.add(candidates.getInt(index));
             }
         }
@@ -158,8 +204,29 @@ final class SearchGraph {
                 : evaluateSwitch(point, 1 << status);
     }
 
+    /** Returns false if {@code atom} has no features. */
+    boolean isTarget(Atom atom, int vertex) {
+        return isContracted
+                ? !atom.isConnection() && vertices.isTarget(worlds, atom, vertex, bound)
+                : isTargetNode(atom, vertex);
+    }
+
+    /** Returns a node of {@code vertex} at which a path of {@code atom} may end. */
+    int findTargetNode(Atom atom, int vertex) {
+        IntList nodes = new IntArrayList();
+        if (isContracted) {
+            vertices.forEachPoint(vertex, point -> {
+                if (nodes.isEmpty() && worlds.givesFeature(frame, point, atom.features(), bound)) {
+                    nodes.add(worlds.getFacts().getModel().getNode1(point));
+                }
+            });
+            nodes.removeIf(node -> findVertex(node) != vertex || !isTargetNode(atom, node));
+        }
+        return nodes.isEmpty() ? vertices.findNode(vertex, node -> isTargetNode(atom, node)) : nodes.getInt(0);
+    }
+
     /** Most nodes can have none of the features, which costs less to see than their value. */
-    boolean isTarget(Atom atom, int node) {
+    boolean isTargetNode(Atom atom, int node) {
         int features = atom.features();
         return (workspace.guide().mayHaveFeature(node, features, state, overriddenPoints)
                         || ((features & Feature.TAGS) != 0 && hasTag(state.getNodeKey(node))))

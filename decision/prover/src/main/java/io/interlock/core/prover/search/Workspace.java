@@ -1,7 +1,11 @@
 package io.interlock.core.prover.search;
 
+import io.interlock.core.kernel.contraction.Contraction;
+import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.Traversal;
+import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.model.IdIndex;
 import java.util.function.Supplier;
 
 /** What the searches on one state share. Not thread-safe. */
@@ -12,23 +16,30 @@ public final class Workspace {
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
 
     final ArrayPool pool = new ArrayPool();
-    final IslandCache islands = new IslandCache();
+
     final HoldViolationCache holdViolations = new HoldViolationCache();
     final UndecidedPermitCache undecidedPermits = new UndecidedPermitCache();
 
+    private final NetworkState state;
     private final Traversal traversal;
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
     private final WorkMeter meter;
     private FormulaSolver solver = FormulaSolver.SEARCHING;
+
     private int unchargedVisitCount;
     private boolean isPreliminary;
+    private boolean needsSupport;
 
-    public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter) {
+    /** The generation of {@link #pool} in the latest check that searched the contracted graph. */
+    private long contractedCheck = -1;
+
+    public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter, GraphSelector graphs) {
+        this.state = state;
         this.guide = guide;
         this.meter = meter;
 
-        traversal = new Traversal(state.getModel(), meter);
+        traversal = new Traversal(state.getModel(), meter, graphs);
         earthIndex = new EarthIndex(state, guide);
     }
 
@@ -38,6 +49,27 @@ public final class Workspace {
 
     public PathFinder pathFinder() {
         return new PathFinder(this);
+    }
+
+    /** Tells whether the kernel records a support for the next proof, which it can only do for one of single nodes. */
+    void setNeedsSupport(boolean needsSupport) {
+        this.needsSupport = needsSupport;
+    }
+
+    /** Returns whether a search should skip the attempt on single nodes, because an earlier one of this check was long. */
+    boolean prefersContraction() {
+        return !needsSupport && contractedCheck == pool.getGeneration();
+    }
+
+    /** Makes the contraction current for a search on {@code facts}, and returns its generation. */
+    long prepareContraction(Facts facts) {
+        contractedCheck = pool.getGeneration();
+        getContraction().applyChanges(facts.replacedKey() < state.getNodeKey(0) ? facts.replacedKey() : IdIndex.ABSENT);
+        return getContraction().getGeneration();
+    }
+
+    public Contraction getContraction() {
+        return traversal.getGraphs().getContraction(state);
     }
 
     public long getStepCount() {

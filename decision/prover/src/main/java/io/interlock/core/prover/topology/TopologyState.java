@@ -79,7 +79,9 @@ public final class TopologyState extends NetworkState {
     }
 
     public Workspace getWorkspace() {
-        workspace = workspace == null ? new Workspace(this, getGuide(), getWorkMeter()) : workspace;
+        workspace = workspace == null
+                ? new Workspace(this, getGuide(), getWorkMeter(), getKernel().getGraphs())
+                : workspace;
         return workspace;
     }
 

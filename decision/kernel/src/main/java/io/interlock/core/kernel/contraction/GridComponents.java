@@ -1,0 +1,143 @@
+package io.interlock.core.kernel.contraction;
+
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * The {@link StationComponents} that have a port, joined by their branches. A union-find over the ports computes them anew
+ * after any change. The <em>root</em> of a component is its lowest port, which is therefore a leader.
+ */
+final class GridComponents {
+    private final StationComponents stations;
+    private final Adjacency adjacency;
+
+    /** For each port, the lowest one that branches alone join to it. */
+    private final int[] branchRoots;
+
+    private final int[] roots;
+    private final int[] plainFeaturesByRoot;
+    private final int[] pointFeaturesByRoot;
+
+    /** Linked lists of the leaders that have an exit or a variable point. */
+    private final int[] firstLeaderByRoot;
+
+    private final int[] nextLeaders;
+
+    /** The records that have been requested since the last {@link #joinStations}, by root. */
+    private final int[][] wordsByRoot;
+
+    private final VertexRecord.Builder builder = new VertexRecord.Builder();
+    private final VertexRecord record = new VertexRecord();
+
+    GridComponents(GridModel model, StationComponents stations) {
+        this.stations = stations;
+        adjacency = model.getAdjacency();
+        int portCount = stations.nodeByPort.length;
+        roots = new int[portCount];
+        plainFeaturesByRoot = new int[portCount];
+        pointFeaturesByRoot = new int[portCount];
+        firstLeaderByRoot = new int[portCount];
+        nextLeaders = new int[portCount];
+        wordsByRoot = new int[portCount][];
+        Int2IntMap portByNode = new Int2IntOpenHashMap(portCount);
+        for (int port = 0; port < portCount; port++) {
+            portByNode.put(stations.nodeByPort[port], port);
+            roots[port] = port;
+        }
+        for (int port = 0; port < portCount; port++) {
+            int node = stations.nodeByPort[port];
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (stations.isBranch(model.getNodeStation(node), edge)) {
+                    joinPorts(port, portByNode.get(adjacency.getTarget(edge)));
+                }
+            }
+        }
+        branchRoots = roots.clone();
+    }
+
+    /** All stations must be contracted. */
+    void joinStations() {
+        System.arraycopy(branchRoots, 0, roots, 0, roots.length);
+        Arrays.fill(plainFeaturesByRoot, 0);
+        Arrays.fill(pointFeaturesByRoot, 0);
+        Arrays.fill(firstLeaderByRoot, IdIndex.ABSENT);
+        Arrays.fill(wordsByRoot, null);
+        for (int port = 0; port < roots.length; port++) {
+            if (stations.leaderByPort[port] != port) {
+                joinPorts(port, stations.leaderByPort[port]);
+            }
+        }
+        for (int port = 0; port < roots.length; port++) {
+            // The parent of a port is never higher, so its root is final.
+            int root = roots[roots[port]];
+            roots[port] = root;
+            plainFeaturesByRoot[root] |= stations.plainFeaturesByPort[port];
+            pointFeaturesByRoot[root] |= stations.pointFeaturesByPort[port];
+            if (stations.hasElementsByPort[port]) {
+                nextLeaders[port] = firstLeaderByRoot[root];
+                firstLeaderByRoot[root] = port;
+            }
+        }
+    }
+
+    int getRoot(int port) {
+        return roots[port];
+    }
+
+    int getPlainFeatures(int root) {
+        return plainFeaturesByRoot[root];
+    }
+
+    int getPointFeatures(int root) {
+        return pointFeaturesByRoot[root];
+    }
+
+    /** The record has no branch, and no exit that ends in the same component. */
+    void selectRecord(int root, VertexRecord cursor) {
+        if (wordsByRoot[root] == null) {
+            wordsByRoot[root] = joinRecords(root);
+        }
+        cursor.setPosition(wordsByRoot[root], 0);
+    }
+
+    private int[] joinRecords(int root) {
+        for (int leader = firstLeaderByRoot[root]; leader != IdIndex.ABSENT; leader = nextLeaders[leader]) {
+            stations.selectRecord(stations.nodeByPort[leader], record);
+            for (int index = record.getFirstExitIndex(); index < record.getFirstBranchIndex(); index++) {
+                int label = stations.getLabel(adjacency.getTarget(record.getElement(index)));
+                if (label >= 0 || roots[~label] != root) {
+                    builder.exits.add(record.getElement(index));
+                }
+            }
+            for (int index = record.getFirstPointIndex(); index < record.getEndIndex(); index++) {
+                builder.points.add(record.getElement(index));
+            }
+        }
+        builder.plainFeatures = plainFeaturesByRoot[root];
+        builder.pointFeatures = pointFeaturesByRoot[root];
+        IntArrayList words =
+                new IntArrayList(builder.exits.size() + builder.points.size() + VertexRecord.HEADER_LENGTH);
+        builder.appendRecord(words);
+        return words.elements();
+    }
+
+    private void joinPorts(int port, int otherPort) {
+        int root = findRoot(port);
+        int otherRoot = findRoot(otherPort);
+        roots[Math.max(root, otherRoot)] = Math.min(root, otherRoot);
+    }
+
+    private int findRoot(int start) {
+        int port = start;
+        while (roots[port] != port) {
+            roots[port] = roots[roots[port]];
+            port = roots[port];
+        }
+        return port;
+    }
+}

@@ -1,0 +1,38 @@
+package io.interlock.core.kernel.logic;
+
+import io.interlock.core.kernel.contraction.VertexRecord;
+
+/** The exits of one vertex. A search reuses one instance for all vertices. */
+public final class EdgeRange {
+    final VertexRecord record = new VertexRecord();
+
+    /** Whether an index selects an edge of {@link #record}, or is an edge itself. */
+    private boolean usesRecord;
+
+    private int firstIndex;
+    private int endIndex;
+
+    void selectModelEdges(int firstEdge, int endEdge) {
+        usesRecord = false;
+        firstIndex = firstEdge;
+        endIndex = endEdge;
+    }
+
+    void selectRecordEdges() {
+        usesRecord = true;
+        firstIndex = record.getFirstExitIndex();
+        endIndex = record.getFirstPointIndex();
+    }
+
+    public int getFirstIndex() {
+        return firstIndex;
+    }
+
+    public int getEndIndex() {
+        return endIndex;
+    }
+
+    public int getEdge(int index) {
+        return usesRecord ? record.getElement(index) : index;
+    }
+}

@@ -1,0 +1,194 @@
+package io.interlock.core.kernel.logic;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.kernel.contraction.Contraction.Level;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.Adjacency;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Compares searches of the contracted graph with plain searches of single nodes. One contraction follows all changes of a
+ * network. {@code -Dcontraction.seeds=N} scales the number of networks.
+ */
+class ContractionPropertyTest {
+    private static final int SEED_COUNT = Integer.getInteger("contraction.seeds", 250);
+    private static final int QUERIES_PER_SEED = 60;
+    private static final int NODE_STEP_LIMIT = 2;
+
+    private record Query(RandomNetwork network, Traversal traversal, WorldSet worlds, Frame frame) {
+        Graph selectGraph(Level level) {
+            return traversal.getGraphs().selectGraph(worlds.getFacts(), frame, level);
+        }
+
+        IntStream streamNodes() {
+            return IntStream.range(0, network.model.getNodes().size());
+        }
+
+        /** Returns the nodes that {@code start} reaches within {@code region}, through edges of at least {@code bound}. */
+        IntList floodNodes(int start, Truth bound, IntPredicate region) {
+            Adjacency adjacency = network.model.getAdjacency();
+            IntList nodes = region.test(start) ? IntArrayList.of(start) : new IntArrayList();
+            for (int index = 0; index < nodes.size(); index++) {
+                int node = nodes.getInt(index);
+                for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                    int neighbor = adjacency.getTarget(edge);
+                    if (!nodes.contains(neighbor)
+                            && worlds.getEdgeValue(frame, edge).isAtLeast(bound)
+                            && region.test(neighbor)) {
+                        nodes.add(neighbor);
+                    }
+                }
+            }
+            return nodes;
+        }
+
+        boolean hasPath(Atom atom, Truth bound) {
+            return floodNodes(atom.start(), bound, node -> true)
+                    .intStream()
+                    .anyMatch(node -> worlds.isTarget(atom, node, bound));
+        }
+
+        IntList listRegion(int start, Barrier barrier) {
+            IntPredicate isBarrier = node -> barrier.nodes().contains(node)
+                    || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
+                    || barrier.partialAtoms().stream()
+                            .anyMatch(atom -> !atom.isConnection() && worlds.isTarget(atom, node, Truth.TRUE));
+            return floodNodes(
+                    start,
+                    Truth.UNCERTAIN,
+                    node -> floodNodes(node, Truth.TRUE, other -> true)
+                            .intStream()
+                            .noneMatch(isBarrier));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Level.class)
+    void visitsTheRegionOfSingleNodes(Level level) {
+        assertForEachQuery(query -> {
+            int start = query.network.drawNode();
+            Barrier barrier = query.network.drawBarrier(query.frame);
+            Graph graph = query.selectGraph(level);
+            IntSet vertices = new IntOpenHashSet();
+
+            query.traversal.visitRegion(
+                    graph, query.worlds, query.frame, IntList.of(start), barrier, Long.MAX_VALUE, vertices::add);
+
+            int[] actual = query.streamNodes()
+                    .filter(node -> vertices.contains(graph.findVertex(node)))
+                    .toArray();
+            int[] expected = query.listRegion(start, barrier).toIntArray();
+            if (level == Level.COARSE) {
+                assertThat(IntSet.of(actual)).containsAll(IntSet.of(expected));
+                return vertices.intStream().anyMatch(vertex -> !graph.isExact(vertex));
+            }
+            assertThat(actual).containsExactlyInAnyOrder(expected);
+            return vertices.size() < expected.length;
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(Level.class)
+    void givesEachVertexTheTargetsAndPointsOfItsNodes(Level level) {
+        assertForEachQuery(query -> {
+            Graph graph = query.selectGraph(level);
+            Atom atom = query.network.drawAtom(query.frame);
+            int vertex = graph.findVertex(atom.start());
+            int[] nodes = query.streamNodes()
+                    .filter(node -> graph.findVertex(node) == vertex)
+                    .toArray();
+            for (Truth bound : List.of(Truth.UNCERTAIN, Truth.TRUE)) {
+                boolean expected = IntStream.of(nodes).anyMatch(node -> query.worlds.isTarget(atom, node, bound));
+                boolean actual = graph.isTarget(query.worlds, atom, vertex, bound);
+                assertThat(actual)
+                        .isEqualTo(graph.isExact(vertex) ? expected : bound != Truth.TRUE && (expected || actual));
+            }
+            IntSet points = new IntOpenHashSet();
+            graph.forEachPoint(vertex, points::add);
+            int flags = Status.PERMITS | Status.IN_TRAVEL | (graph.isExact(vertex) ? Status.UNKNOWN : 0);
+            Facts current = new Facts(query.network.state);
+            IntStream.of(nodes)
+                    .forEach(node -> NodeGraph.of(current)
+                            .forEachPoint(
+                                    node,
+                                    point -> assertThat(points.contains(point) || !current.hasAnyFlag(point, flags))
+                                            .isTrue()));
+            return nodes.length > 1;
+        });
+    }
+
+    @Test
+    void acceptsExactlyTheTrueCutsAndComponents() {
+        assertForEachQuery(query -> {
+            Atom atom = query.network.drawAtom(query.frame);
+            boolean isPossible = query.hasPath(atom, Truth.UNCERTAIN);
+
+            assertThat(ProofChecker.checkComponent(query.worlds, atom, query.traversal, Long.MAX_VALUE))
+                    .isEqualTo(query.hasPath(atom, Truth.TRUE));
+            assertThat(ProofChecker.checkCut(
+                            query.worlds, List.of(), new Step.Cut(atom, false), query.traversal, Long.MAX_VALUE))
+                    .isEqualTo(!isPossible);
+            return query.traversal.getGraphs().isCurrent(query.worlds.getFacts());
+        });
+    }
+
+    @Test
+    void listsTheElementsOfSingleNodes() {
+        assertForEachQuery(query -> {
+            Facts facts = query.worlds.getFacts();
+            Query inAllWorlds = new Query(query.network, query.traversal, new WorldSet(facts), query.frame);
+            int start = query.network.drawNode();
+            int barrierFeatures = query.network.drawBarrier(query.frame).features();
+            IntList region = inAllWorlds.listRegion(start, new Barrier(barrierFeatures));
+            int elementCount = 0;
+            for (int feature :
+                    new int[] {Feature.HELD_LOAD, Feature.UNKNOWN_DISCONNECTOR, Feature.TRAVELING_DISCONNECTOR}) {
+                Domain domain = new Domain(query.frame, start, feature, barrierFeatures);
+                IntList expected = domain.listElementsAt(region, facts);
+
+                assertThat(requireNonNull(domain.listElements(facts, query.traversal, Long.MAX_VALUE))
+                                .toIntArray())
+                        .containsExactlyInAnyOrder(expected.toIntArray());
+                elementCount += expected.size();
+            }
+            return elementCount > 0 && region.size() > NODE_STEP_LIMIT;
+        });
+    }
+
+    /** {@code check} returns whether the query used the contraction in a way that matters. A twentieth of all must. */
+    private static void assertForEachQuery(Predicate<Query> check) {
+        int relevantCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            RandomNetwork network = new RandomNetwork(seed);
+            Traversal traversal = new Traversal(network.model, new CountingMeter());
+            traversal.getGraphs().setNodeStepLimit(NODE_STEP_LIMIT);
+            for (int index = 0; index < QUERIES_PER_SEED; index++) {
+                network.changeState();
+                WorldSet worlds = network.drawWorlds();
+                try {
+                    relevantCount +=
+                            check.test(new Query(network, traversal, worlds, network.drawFrame(worlds.getFacts())))
+                                    ? 1
+                                    : 0;
+                } catch (AssertionError e) {
+                    throw new AssertionError("seed " + seed + ", query " + index, e);
+                }
+            }
+        }
+        assertThat(relevantCount).isGreaterThan(SEED_COUNT * QUERIES_PER_SEED / 20);
+    }
+}
