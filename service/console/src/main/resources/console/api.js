@@ -1,8 +1,11 @@
 // Calls the HTTP API as the signed-in user, and repeats a call on the next replica if the current one fails.
 
+import { formatDeadline, recordLogTime } from "./log-clock.js";
+
 const ATTEMPT_TIMEOUT_MS = 3000;
 const RETRY_PERIOD_MS = 10_000;
 const RETRY_DELAY_MS = 100;
+const SETTLEMENT_INTERVAL_MS = 1000;
 const DOWNLOAD_TIMEOUT_MS = 600_000;
 const UNRESOLVED_REQUEST_LIFETIME_MS = 300_000;
 const TOKEN_KEY = "interlock-token";
@@ -10,6 +13,8 @@ const UNRESOLVED_REQUEST_KEY = "interlock-unresolved-request";
 
 const signOutListeners = [];
 const abortControllersByBaseUrl = new Map();
+/** The latest submission of each requestId whose outcome is not settled. */
+const submissionsByRequestId = new Map();
 let baseUrls = [location.origin];
 let currentIndex = 0;
 let user = null;
@@ -97,7 +102,8 @@ function getAbandonSignal(baseUrl) {
 }
 
 export async function sendRequest(url, options, token = getToken()) {
-  const response = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } });
+  const response = await fetch(url, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token}` } });
+  recordLogTime(response.headers.get("interlock-log-time"));
   if (response.status === 401 && token !== null && token === getToken()) {
     signOut("You were signed out: your token was revoked or has expired, or your account was disabled.");
   }
@@ -116,7 +122,7 @@ async function attemptCall(url, request, { token, timeoutMs = ATTEMPT_TIMEOUT_MS
 
 /**
  * Sends an idempotent request until a replica gives a definite response. `body` is a string or a file.
- * `options.timeoutMs` limits one attempt.
+ * `options.timeoutMs` limits one attempt, and `options.createHeaders` returns its headers.
  */
 export async function callApi(method, path, body, options = {}) {
   const startTimeMs = performance.now();
@@ -125,13 +131,15 @@ export async function callApi(method, path, body, options = {}) {
   for (;;) {
     const baseUrl = getBaseUrl();
     const abandonSignal = options.followsStream ? getAbandonSignal(baseUrl) : null;
-    const { status, reply } = await attemptCall(baseUrl + path, { method, body }, attemptOptions, abandonSignal);
+    const request = { method, body, headers: options.createHeaders?.() };
+    const { status, reply } = await attemptCall(baseUrl + path, request, attemptOptions, abandonSignal);
     if (status < 300) {
       return reply;
     }
     const retryPeriodMs = abandonSignal?.aborted ? options.timeoutMs : RETRY_PERIOD_MS;
-    if (status !== 503 || performance.now() - startTimeMs > retryPeriodMs) {
-      throw new ApiError(status, reply.detail);
+    // Status 410 within the retry period means that log time has jumped, so the next attempt gets a later deadline.
+    if (![410, 503].includes(status) || performance.now() - startTimeMs > retryPeriodMs) {
+      throw new ApiError(status === 410 ? 503 : status, reply.detail);
     }
     switchReplica(baseUrl);
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
@@ -179,20 +187,65 @@ export function isOutcomeUnknown(error) {
   return [429, 503].includes(error.status);
 }
 
+/**
+ * Repeats a request with its past deadline, so that it can no longer take effect, until a replica knows its outcome. Returns
+ * `{ reply }`, in which `reply` is null if it had no effect. Returns null if the outcome stays unknown, or the user repeats it.
+ */
+async function settleRequest(requestId, submission) {
+  const { path, request, token } = submission;
+  const endTimeMs = performance.now() + UNRESOLVED_REQUEST_LIFETIME_MS;
+  const isCurrent = () => submissionsByRequestId.get(requestId) === submission && token === getToken();
+  while (request.headers && isCurrent() && performance.now() < endTimeMs) {
+    const baseUrl = getBaseUrl();
+    const { status, reply } = await attemptCall(baseUrl + path, request, { token });
+    if (isCurrent() && (status < 300 || status === 410)) {
+      forgetRequest(requestId);
+      return { reply: status < 300 ? reply : null };
+    }
+    if (![429, 503].includes(status)) {
+      break;
+    }
+    switchReplica(baseUrl);
+    await new Promise((resolve) => setTimeout(resolve, SETTLEMENT_INTERVAL_MS));
+  }
+  return null;
+}
+
+function forgetRequest(requestId) {
+  submissionsByRequestId.delete(requestId);
+  if (sessionStorage.getItem(UNRESOLVED_REQUEST_KEY)?.includes(requestId)) {
+    sessionStorage.removeItem(UNRESOLVED_REQUEST_KEY);
+  }
+}
+
+/** No attempt takes effect after the retry period. If the outcome is unknown, the error has a function `settleOutcome`. */
 async function sendLoggedRequest(method, path, body, requestId) {
+  const endTimeMs = performance.now() + RETRY_PERIOD_MS;
+  const request = { method, body: JSON.stringify({ requestId, ...body }) };
+  const submission = { path, request, token: getToken() };
+  const createHeaders = () => {
+    const deadline = formatDeadline(endTimeMs);
+    request.headers = deadline ? { "interlock-deadline": deadline } : undefined;
+    return request.headers;
+  };
+  submissionsByRequestId.set(requestId, submission);
   let isResolved = true;
   try {
-    return await callApi(method, path, JSON.stringify({ requestId, ...body }));
+    return await callApi(method, path, request.body, { createHeaders });
   } catch (error) {
     // Status 401 says nothing about an earlier attempt.
     isResolved = !isOutcomeUnknown(error) && error.status !== 401;
     if (isOutcomeUnknown(error)) {
       error.message += ". The outcome is unknown. Repeat the request: it takes effect only once.";
+      error.settleOutcome = async () => {
+        await new Promise((resolve) => setTimeout(resolve, endTimeMs - performance.now()));
+        return settleRequest(requestId, submission);
+      };
     }
     throw error;
   } finally {
-    if (isResolved && sessionStorage.getItem(UNRESOLVED_REQUEST_KEY)?.includes(requestId)) {
-      sessionStorage.removeItem(UNRESOLVED_REQUEST_KEY);
+    if (isResolved) {
+      forgetRequest(requestId);
     }
   }
 }

@@ -17,6 +17,16 @@ function formatCauseKey({ code, mode, conflict, unknownDevices, references = [] 
   return JSON.stringify([code, mode, conflict?.permitId, ids.sort()]);
 }
 
+/** Returns the notice for a command whose outcome was unknown. `decision` is null if it was never decided. */
+function describeLateOutcome(decision) {
+  if (!decision) {
+    return { state: "EXPIRED", detail: "It was not decided in time, and will never be executed." };
+  }
+  return decision.outcome === "REFUSED"
+    ? { state: "REFUSED", detail: decision.reasons[0].message }
+    : { state: decision.outcome, detail: "It was accepted, but the reply was lost. Check the device." };
+}
+
 /** Returns whether one of `reasons` is a conflict with a DISPATCHED or COMPLETED command, whose drive may still move. */
 export async function hasDriveConflict(reasons) {
   const permits = await Promise.all(
@@ -160,6 +170,7 @@ export class CommandFlow {
       this.applyReply({ isSending: false });
       if (isOutcomeUnknown(error)) {
         reportResult({ state: "UNKNOWN" });
+        error.settleOutcome?.().then((settled) => settled && reportResult(describeLateOutcome(settled.reply)));
       } else {
         reportRefusal(error.message);
       }

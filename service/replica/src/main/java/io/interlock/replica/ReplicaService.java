@@ -9,6 +9,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.http.LogTime;
 import io.interlock.replica.tracing.RequestTracer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,9 @@ public interface ReplicaService {
     CompletableFuture<Optional<Permit>> findPermit(String user, String permitId);
 
     ReplicaStatus getStatus();
+
+    /** Returns the time of the newest committed entry that this replica knows. */
+    LogTime getCommittedLogTime();
 
     RequestTracer getTracer();
 

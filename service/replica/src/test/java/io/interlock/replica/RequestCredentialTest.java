@@ -1,8 +1,10 @@
 package io.interlock.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.core.api.Decision;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
@@ -10,18 +12,22 @@ import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.protocol.http.LogTime;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Submits operations with a credential that ended after a replica had authenticated it. */
+/** Submits operations with a credential or deadline that ended after a replica had authenticated it. */
 class RequestCredentialTest {
     private static final RequestCredential CREDENTIAL =
             new RequestCredential(Tokens.hashToken("secret"), Long.MAX_VALUE);
+
+    private static final Request OPENING = new Request.Command("open", "Q0", Action.OPEN, false, null, true);
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final SimulatedReplicaGroup group = new SimulatedReplicaGroup(
@@ -78,6 +84,50 @@ class RequestCredentialTest {
 
         group.awaitResult(valid);
         assertThatThrownBy(() -> group.awaitResult(expired)).hasMessageContaining("deadline of the request passed");
+    }
+
+    @Test
+    void neverDecidesARequestThatArrivesAfterItsDeadline() {
+        RequestCredential credential = createDeadline(1_000);
+        world.runFor(SECONDS.toNanos(2));
+
+        assertThatThrownBy(() -> group.awaitResult(submitRequest(credential, OPENING)))
+                .hasCauseInstanceOf(DeadlineExpiredException.class);
+        assertThat(((Decision) group.awaitResult(submitRequest(createDeadline(5_000), OPENING))).replayed())
+                .isFalse();
+    }
+
+    /** The follower's committed state is not past the deadline, so only the leader can tell that it has passed. */
+    @Test
+    void keepsTheDeadlineThroughAnElection() {
+        RequestCredential credential = createDeadline(0);
+        group.getLeader().cutPower();
+
+        assertThatThrownBy(() -> group.awaitResult(submitRequest(credential, OPENING)))
+                .hasMessageContaining("before the leader could decide it");
+    }
+
+    @Test
+    void replaysADecisionAfterItsDeadline() {
+        RequestCredential credential = createDeadline(1_000);
+        Decision first = (Decision) group.awaitResult(submitRequest(credential, OPENING));
+        world.runFor(SECONDS.toNanos(2));
+
+        assertThat(group.awaitResult(submitRequest(credential, OPENING))).isEqualTo(first.markReplayed());
+    }
+
+    @Test
+    void leavesTheOutcomeUnknownForADeadlineOfAnotherIncarnation() {
+        LogTime deadline = new LogTime(follower.getCommittedLogTime().incarnation() - 1, Long.MAX_VALUE);
+
+        assertThatThrownBy(() -> group.awaitResult(submitRequest(CREDENTIAL.withDeadline(deadline), OPENING)))
+                .hasCauseInstanceOf(ServiceException.class)
+                .hasMessageContaining("incarnation");
+    }
+
+    private RequestCredential createDeadline(long intervalMs) {
+        LogTime now = follower.getCommittedLogTime();
+        return CREDENTIAL.withDeadline(new LogTime(now.incarnation(), now.timeMs() + intervalMs));
     }
 
     private CompletableFuture<Resource> submitRequest(RequestCredential credential, Request request) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 public final class ApiException extends RuntimeException {
     public static final int OVERLOADED = 429;
     public static final int UNAVAILABLE = 503;
+    private static final int DEADLINE_PASSED = 410;
     private static final long serialVersionUID = 1L;
 
     private final int status;
@@ -22,8 +23,9 @@ public final class ApiException extends RuntimeException {
 
     static ApiException fromResponse(int status, byte[] body) {
         try {
+            // After a jump of log time, the next attempt of the call gets a later deadline.
             return new ApiException(
-                    status,
+                    status == DEADLINE_PASSED ? UNAVAILABLE : status,
                     ExtensibleCodes.REPLY_READER.readValue(body, Problem.class).detail());
         } catch (IOException e) {
             return new ApiException(status, "the response is not a problem document; check the replica URL");

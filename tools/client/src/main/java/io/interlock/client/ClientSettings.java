@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param urls the base URLs of the replicas
  * @param caCertificatePem the PEM certificate to trust for HTTPS; the JVM's trust store if null
  * @param retryDelayMs the time without a response after which a request is also sent to another replica
- * @param timeoutMs the time after which a request fails with status 503, retries included; long-running calls get 2 minutes more
+ * @param timeoutMs the time after which a request fails with status 503, retries included; long-running calls get 2 minutes more.
+ *     Any other logged request has no effect once this time, or at least 2 s, has passed
  */
 public record ClientSettings(List<String> urls, @Nullable String caCertificatePem, long retryDelayMs, long timeoutMs) {
     public static final long DEFAULT_RETRY_DELAY_MS = 50;

@@ -2,6 +2,7 @@ package io.interlock.client;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.LogTime;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
@@ -24,15 +25,18 @@ final class Endpoint {
 
     private final HttpClient httpClient;
     private final URI url;
+    private final DeadlineClock clock;
     private @Nullable HttpConnection connection;
     private int silentCheckCount;
     private int pendingCopyCount;
     private boolean isLeader;
     private boolean isHealthy = true;
-    private boolean isProbePending;
+    private boolean hasResponded;
+    private Future<?> probe = Future.succeededFuture();
     private long lastResponseNs = System.nanoTime();
 
-    Endpoint(HttpClient httpClient, URI url) {
+    Endpoint(HttpClient httpClient, URI url, DeadlineClock clock) {
+        this.clock = clock;
         this.httpClient = httpClient;
         this.url = url;
     }
@@ -49,8 +53,25 @@ final class Endpoint {
         }
     }
 
+    /**
+     * Opens an attempt of {@code call}. A logged one has no effect after {@code expiryNs}. Its deadline needs the log time, so
+     * the client's first call waits for a response of this replica.
+     */
+    Future<HttpClientRequest> openRequest(ApiCall call, long expiryNs) {
+        if (call.retryPolicy() != ApiCall.RetryPolicy.COPIED) {
+            return openRequest(call);
+        }
+        Future<HttpClientRequest> opened = hasResponded || clock.hasTime()
+                ? openRequest(call)
+                : startProbe().compose(response -> openRequest(call));
+        return opened.map(request -> {
+            LogTime deadline = clock.findDeadline(expiryNs);
+            return deadline == null ? request : request.putHeader(ApiHeaders.DEADLINE, deadline.formatHeader());
+        });
+    }
+
     /** The request has no timeout of its own: resetting streams in bulk makes a server close the connection. */
-    Future<HttpClientRequest> openRequest(ApiCall call) {
+    private Future<HttpClientRequest> openRequest(ApiCall call) {
         return openStream(createOptions(call.uri())
                 .setMethod(call.method())
                 .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())
@@ -58,9 +79,9 @@ final class Endpoint {
     }
 
     /** Sends {@code call} with the header {@link ApiHeaders#COPY}. */
-    Future<HttpClientResponse> sendCopy(ApiCall call) {
+    Future<HttpClientResponse> sendCopy(ApiCall call, long expiryNs) {
         pendingCopyCount++;
-        return openRequest(call)
+        return openRequest(call, expiryNs)
                 .compose(request -> request.putHeader(ApiHeaders.COPY, "1").send(call.body()))
                 .andThen(outcome -> pendingCopyCount--);
     }
@@ -74,23 +95,29 @@ final class Endpoint {
      * because after a partition TCP's retransmission backoff would stall it for many seconds.
      */
     void checkHealth() {
-        if (!isProbePending) {
-            isProbePending = true;
-            openStream(createOptions("/health/ready"))
+        if (probe.isComplete()) {
+            startProbe();
+        } else if (connection != null && ++silentCheckCount >= MAX_SILENT_CHECKS) {
+            connection.close();
+            connection = null;
+            silentCheckCount = 0;
+        }
+    }
+
+    /** Returns the pending request of the readiness endpoint, or a new one. */
+    private Future<?> startProbe() {
+        if (probe.isComplete()) {
+            probe = openStream(createOptions("/health/ready"))
                     .compose(HttpClientRequest::send)
-                    .onComplete(result -> {
-                        isProbePending = false;
+                    .andThen(result -> {
                         if (result.succeeded()) {
                             recordResponse(result.result());
                         } else {
                             recordFailure();
                         }
                     });
-        } else if (connection != null && ++silentCheckCount >= MAX_SILENT_CHECKS) {
-            connection.close();
-            connection = null;
-            silentCheckCount = 0;
         }
+        return probe;
     }
 
     private Future<HttpClientRequest> openStream(RequestOptions options) {
@@ -103,6 +130,11 @@ final class Endpoint {
 
     void recordResponse(HttpClientResponse response) {
         lastResponseNs = System.nanoTime();
+        hasResponded = true;
+        String logTime = response.getHeader(ApiHeaders.LOG_TIME);
+        if (logTime != null) {
+            clock.recordTime(LogTime.parseHeader(ApiHeaders.LOG_TIME, logTime), lastResponseNs);
+        }
         silentCheckCount = 0;
         isHealthy = response.statusCode() != ApiException.UNAVAILABLE;
         isLeader = "LEADER".equals(response.getHeader(ApiHeaders.ROLE));

@@ -50,7 +50,9 @@ public final class InterlockClient implements AutoCloseable {
                 // The requests on a broken connection fail too. Without a handler, Vert.x would also log the error.
                 .withConnectHandler(connection -> connection.exceptionHandler(error -> {}))
                 .build();
-        endpoints = urls.stream().map(url -> new Endpoint(httpClient, url)).toList();
+        DeadlineClock clock = new DeadlineClock();
+        endpoints =
+                urls.stream().map(url -> new Endpoint(httpClient, url, clock)).toList();
         context.runOnContext(ignored -> vertx.setPeriodic(0, PROBE_INTERVAL_MS, id -> checkHealth()));
     }
 

@@ -26,6 +26,11 @@ final class PendingCall<T> {
     private static final long MAX_RETRY_DELAY_MS = 500;
     private static final int MAX_SHED_ATTEMPTS = 5;
 
+    /** The known log time of an idle cluster is up to a second old, which shortens a deadline by as much. */
+    private static final long MIN_DEADLINE_MS = 2_000;
+
+    private static final long MAX_DEADLINE_MS = TimeUnit.DAYS.toMillis(365);
+
     /** Copies leave after this part of the retry delay, so that a successor has them before its election. */
     private static final int COPY_DELAY_DIVISOR = 10;
 
@@ -109,7 +114,7 @@ final class PendingCall<T> {
         Endpoint endpoint = endpoints.get(index);
         isCopyInFlight[index] = true;
         copyInFlightCount++;
-        endpoint.sendCopy(call)
+        endpoint.sendCopy(call, getExpiryNs())
                 .compose(response -> readResponse(endpoint, response))
                 .onComplete(outcome -> {
                     isCopyInFlight[index] = false;
@@ -157,7 +162,7 @@ final class PendingCall<T> {
         attemptCounts[index]++;
         isInFlight[index] = true;
         inFlightCount++;
-        Future<HttpClientRequest> connected = endpoint.openRequest(call);
+        Future<HttpClientRequest> connected = endpoint.openRequest(call, getExpiryNs());
         connected
                 .compose(request -> request.send(call.body()).compose(response -> readResponse(endpoint, response)))
                 .onComplete(outcome -> {
@@ -294,6 +299,11 @@ final class PendingCall<T> {
         } else {
             result.completeExceptionally(credentialError);
         }
+    }
+
+    private long getExpiryNs() {
+        return startNs
+                + TimeUnit.MILLISECONDS.toNanos(Math.clamp(settings.timeoutMs(), MIN_DEADLINE_MS, MAX_DEADLINE_MS));
     }
 
     private long getElapsedMs() {

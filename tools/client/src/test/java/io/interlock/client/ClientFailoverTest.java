@@ -11,6 +11,8 @@ import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.LogTime;
 import io.interlock.protocol.http.Problem;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -56,6 +58,26 @@ class ClientFailoverTest {
         Session session = connect(60_000, List.of(request -> {}, failWith(503), ClientFailoverTest::sendReply));
         assertThat(session.commitNoOperation().join()).isEqualTo(REPLY);
         assertThat(Set.copyOf(receivedBodies)).singleElement().asString().contains("requestId");
+    }
+
+    @Test
+    void givesItsFirstCallADeadlineAndRenewsItAfterAJumpOfLogTime() {
+        List<LogTime> deadlines = new CopyOnWriteArrayList<>();
+        Session session = connect(20_000, List.of(request -> {
+            deadlines.add(LogTime.parseHeader(ApiHeaders.DEADLINE, request.getHeader(ApiHeaders.DEADLINE)));
+            request.response().putHeader(ApiHeaders.LOG_TIME, "3:900000");
+            if (deadlines.size() == 1) {
+                failWith(410).accept(request);
+            } else {
+                sendReply(request);
+            }
+        }));
+
+        assertThat(session.commitNoOperation().join()).isEqualTo(REPLY);
+
+        assertThat(deadlines).map(LogTime::incarnation).containsExactly(3L, 3L);
+        assertThat(deadlines.getFirst().timeMs()).isBetween(500_000L, 530_000L);
+        assertThat(deadlines.getLast().timeMs()).isBetween(900_000L, 920_000L);
     }
 
     @Test
@@ -321,6 +343,7 @@ class ClientFailoverTest {
                         new HttpServerOptions().setInitialSettings(new Http2Settings().setMaxConcurrentStreams(8192)))
                 .requestHandler(request -> request.body().onSuccess(body -> {
                     if (request.path().startsWith("/health/")) {
+                        request.response().putHeader(ApiHeaders.LOG_TIME, "3:500000");
                         request.response().end();
                     } else {
                         receivedBodies.add(body.toString());

@@ -17,6 +17,7 @@ import io.interlock.core.format.FormatLevelException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.UserDirectory;
+import io.interlock.protocol.http.LogTime;
 import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.Backup;
 import io.interlock.replica.QueryClass;
@@ -27,6 +28,7 @@ import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.AdmissionLimiter;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.commit.ReplicaContext;
+import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.reads.QueryRunner;
@@ -164,6 +166,12 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
+    public LogTime getCommittedLogTime() {
+        StateSummary summary = context.committed().getSummary();
+        return new LogTime(summary.incarnation(), summary.logTimeMs());
+    }
+
+    @Override
     public ReplicaStatus getStatus() {
         return statusTracker.getStatus();
     }
@@ -222,10 +230,18 @@ final class LocalReplicaService implements ReplicaService {
         enterPhase(operation, RequestPhase.QUEUED);
         context.getLoop().execute(() -> {
             enterPhase(operation, RequestPhase.ROUTING);
+            RuntimeException deadlineError = findDeadlineError(operation);
+            if (deadlineError != null) {
+                replies.deliverReply(() -> {
+                    limiter.release(user);
+                    reply.completeExceptionally(deadlineError);
+                });
+                return;
+            }
             router.routeOperation(
                     operation,
                     isCopy,
-                    credential.tokenHash(),
+                    credential,
                     nowNs + MILLISECONDS.toNanos(Math.min(timeoutMs, credential.validityMs())),
                     nowNs + MILLISECONDS.toNanos(timeoutMs),
                     result -> {
@@ -237,6 +253,13 @@ final class LocalReplicaService implements ReplicaService {
                     });
         });
         return reply;
+    }
+
+    private @Nullable RuntimeException findDeadlineError(LeaderOperation operation) {
+        LogTime deadline = credential.deadline();
+        return deadline != null && operation instanceof LeaderOperation.Decide(Submission submission)
+                ? DeadlineCheck.findError(context.committed(), submission, deadline)
+                : null;
     }
 
     private void enterPhase(LeaderOperation operation, RequestPhase phase) {

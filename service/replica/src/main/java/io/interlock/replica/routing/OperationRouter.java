@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Submission;
+import io.interlock.protocol.http.LogTime;
+import io.interlock.replica.RequestCredential;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.clock.LogTimeBounds;
@@ -57,7 +59,7 @@ public final class OperationRouter {
 
         final long id;
         final LeaderOperation operation;
-        final @Nullable String tokenHash;
+        final RequestCredential credential;
         final long startDeadlineNs;
         final long deadlineNs;
         final Consumer<OperationResult> callback;
@@ -83,13 +85,13 @@ public final class OperationRouter {
         Call(
                 long id,
                 LeaderOperation operation,
-                @Nullable String tokenHash,
+                RequestCredential credential,
                 long startDeadlineNs,
                 long deadlineNs,
                 Consumer<OperationResult> callback) {
             this.id = id;
             this.operation = operation;
-            this.tokenHash = tokenHash;
+            this.credential = credential;
             this.startDeadlineNs = startDeadlineNs;
             this.deadlineNs = deadlineNs;
             this.callback = callback;
@@ -124,7 +126,7 @@ public final class OperationRouter {
 
     /**
      * Routes {@code operation}, and calls {@code callback} exactly once, at {@code deadlineNs} at the latest. A leader starts
-     * it only until {@code startDeadlineNs}, and while the token with {@code tokenHash} is valid.
+     * it only until {@code startDeadlineNs}, and within the limits of {@code credential}.
      *
      * @param isCopy whether the client has sent the same request to the leader. A follower never forwards such a copy. It
      *     holds it, in case it commits the receipt or becomes the leader, and then sheds it.
@@ -132,11 +134,11 @@ public final class OperationRouter {
     public void routeOperation(
             LeaderOperation operation,
             boolean isCopy,
-            @Nullable String tokenHash,
+            RequestCredential credential,
             long startDeadlineNs,
             long deadlineNs,
             Consumer<OperationResult> callback) {
-        Call call = new Call(nextCallId++, operation, tokenHash, startDeadlineNs, deadlineNs, callback);
+        Call call = new Call(nextCallId++, operation, credential, startDeadlineNs, deadlineNs, callback);
         callById.put(call.id, call);
         ReceiptKey key = call.findKey();
         if (key != null) {
@@ -259,12 +261,15 @@ public final class OperationRouter {
     }
 
     private OperationRequest createRequest(Call call, long logTimeMs, long nowNs) {
+        LogTime clientDeadline = call.credential.deadline();
         return new OperationRequest(
                 call.id,
                 term,
-                logTimeMs + NANOSECONDS.toMillis(call.startDeadlineNs - nowNs),
+                Math.min(
+                        logTimeMs + NANOSECONDS.toMillis(call.startDeadlineNs - nowNs),
+                        clientDeadline == null ? Long.MAX_VALUE : clientDeadline.timeMs()),
                 call.operation,
-                call.tokenHash);
+                call.credential.tokenHash());
     }
 
     private void failCall(Call call, String cause) {

@@ -354,12 +354,18 @@ public final class Sequencer {
             replayReceipt(request, original);
         } else if (!isTokenValid(request.tokenHash())) {
             rejectRequest(request, Rejection.INVALID_TOKEN);
-        } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
-            shedRequest(request, "The deadline of the request passed before the leader could decide it");
         } else {
-            return false;
+            return shedIfOverdue(request);
         }
         return true;
+    }
+
+    private boolean shedIfOverdue(QueuedRequest request) {
+        boolean isOverdue = speculative.readLogTimeMs() > request.deadlineLogTimeMs();
+        if (isOverdue) {
+            shedRequest(request, "The deadline of the request passed before the leader could decide it");
+        }
+        return isOverdue;
     }
 
     private void recordDecisionDuration(long startNs, long endNs) {
@@ -379,6 +385,10 @@ public final class Sequencer {
         long startNs = context.getLoop().getMonotonicTimeNs();
         context.getTracer().enterPhase(request.submission(), RequestPhase.DECIDING);
         Decider decider = speculative.advanceTime();
+        // The process may have paused since the last check, and the entry's log time must not exceed the deadline.
+        if (shedIfOverdue(request)) {
+            return true;
+        }
         try {
             Receipt receipt = decider.tryRequest(request.submission(), attempt);
             if (receipt == null) {

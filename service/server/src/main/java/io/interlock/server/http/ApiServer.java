@@ -67,6 +67,7 @@ public final class ApiServer implements AutoCloseable {
                     RouteTable.createRoutes(service, server.workers, server.eventHub, registry, settings.peerUrls()),
                     new Authenticator(service, settings.oidc(), server.workers, server.vertx)::authenticateToken,
                     () -> service.getStatus().role().name(),
+                    service::getCommittedLogTime,
                     registry);
 
             server.startListening(options, dispatcher);

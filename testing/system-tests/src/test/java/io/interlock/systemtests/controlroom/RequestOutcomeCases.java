@@ -63,6 +63,27 @@ abstract class RequestOutcomeCases extends AbstractConsoleCases {
         assertThat(browser.countElements(".notices [data-value=UNKNOWN]")).isZero();
     }
 
+    /** The delayed attempts stand for those that wait in the sockets of paused replicas. */
+    @Test
+    void neverExecutesACommandAfterGivingUpOnIt() {
+        browser.searchElement(BREAKER);
+        browser.executeScript("""
+                const send = window.originalFetch = fetch;
+                const delayedAttempts = [];
+                window.releaseRequests = () => delayedAttempts.slice(0, 10).forEach(attempt => attempt());
+                window.fetch = (url, options) => url.endsWith("/v1/commands")
+                    ? Promise.reject(delayedAttempts.push(() => send(url, {...options, signal: null})))
+                    : send(url, options);
+                """);
+        browser.clickButton("Open now");
+        browser.waitForText(".notices:has([data-value=UNKNOWN])", "Your command to OPEN " + BREAKER);
+
+        browser.restoreRequests();
+
+        browser.waitForText(".notices:has([data-value=EXPIRED])", "will never be executed");
+        browser.waitForElement("aside .reading [data-value=CLOSED]");
+    }
+
     @Test
     void notifiesOfACommandThatAReloadInterrupted() {
         browser.searchElement(FEEDER);

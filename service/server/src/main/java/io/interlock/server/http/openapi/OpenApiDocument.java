@@ -52,6 +52,13 @@ public final class OpenApiDocument {
         route.queryParameters()
                 .forEach((name, description) ->
                         addParameter(operation, name, "query").put("description", description));
+        if (route.queryParameters().containsKey("requestId")) {
+            addParameter(operation, ApiHeaders.DEADLINE, "header")
+                    .put(
+                            "description",
+                            "The log time after which the request has no effect, in the format of the response header "
+                                    + ApiHeaders.LOG_TIME + ". Status 410 follows.");
+        }
         Body requestBody = route.requestBody();
         if (requestBody != null && !route.method().equals(HttpMethod.DELETE)) {
             ObjectNode request = operation

@@ -8,6 +8,7 @@ import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Gzip;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.LogTime;
 import io.interlock.replica.RequestCredential;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -44,7 +45,11 @@ public record Exchange(
 
     /** Returns the credential for an operation that is submitted now. */
     public RequestCredential createCredential() {
-        return requireNonNull(authentication).createCredential();
+        RequestCredential credential = requireNonNull(authentication).createCredential();
+        String deadline = request.getHeader(ApiHeaders.DEADLINE);
+        return deadline == null
+                ? credential
+                : credential.withDeadline(LogTime.parseHeader(ApiHeaders.DEADLINE, deadline));
     }
 
     public boolean isCopy() {

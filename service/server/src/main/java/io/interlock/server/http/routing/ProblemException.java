@@ -3,6 +3,7 @@ package io.interlock.server.http.routing;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.RejectedException;
 import io.interlock.protocol.http.Problem;
+import io.interlock.replica.DeadlineExpiredException;
 import io.interlock.replica.ServiceException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
@@ -34,6 +35,7 @@ public final class ProblemException extends RuntimeException {
             case ProblemException problem -> problem.status;
             case RejectedException rejected -> rejected.getRejection().kind().getHttpStatus();
             case InvalidInputException invalid -> 400;
+            case DeadlineExpiredException expired -> 410;
             case ServiceException failure -> failure.getKind() == ServiceException.Kind.OVERLOADED ? 429 : 503;
             default -> 500;
         };

@@ -7,6 +7,7 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.LogTime;
 import io.interlock.protocol.http.Problem;
 import io.interlock.server.http.routing.RequestQuota.Reservation;
 import io.interlock.server.http.routing.Route.Access;
@@ -44,6 +45,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private final RouteMatcher router;
     private final BiFunction<String, Access, CompletableFuture<Authentication>> authenticator;
     private final Supplier<String> roleSupplier;
+    private final Supplier<LogTime> logTimeSupplier;
     private final HttpMetrics metrics;
     private final BodyReader bodyReader = new BodyReader();
     private final RequestQuota requestQuota = new RequestQuota();
@@ -53,10 +55,12 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             List<Route> routes,
             BiFunction<String, Access, CompletableFuture<Authentication>> authenticator,
             Supplier<String> roleSupplier,
+            Supplier<LogTime> logTimeSupplier,
             MeterRegistry registry) {
         this.router = new RouteMatcher(routes);
         this.authenticator = authenticator;
         this.roleSupplier = roleSupplier;
+        this.logTimeSupplier = logTimeSupplier;
         this.metrics = new HttpMetrics(registry);
     }
 
@@ -64,6 +68,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     public void handle(HttpServerRequest request) {
         HttpServerResponse response = request.response()
                 .putHeader(ApiHeaders.ROLE, roleSupplier.get())
+                .putHeader(ApiHeaders.LOG_TIME, logTimeSupplier.get().formatHeader())
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                 .putHeader("x-content-type-options", "nosniff");
         Reservation reservation = requestQuota.new Reservation(request);
@@ -73,7 +78,9 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 // A console calls other replicas. Browsers never add a bearer token by themselves, so any origin is
                 // safe.
                 response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-                        .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, ApiHeaders.ROLE);
+                        .putHeader(
+                                HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS,
+                                ApiHeaders.ROLE + ", " + ApiHeaders.LOG_TIME);
             }
             routeRequest(request, path, reservation);
         } catch (RuntimeException e) {
@@ -112,7 +119,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, methods)
                 .putHeader(
                         HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, last-event-id, " + ApiHeaders.COPY)
+                        "authorization, content-type, last-event-id, " + ApiHeaders.COPY + ", " + ApiHeaders.DEADLINE)
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
                 .setStatusCode(204);
         reservation.endResponse(0, 0, request.response()::end);

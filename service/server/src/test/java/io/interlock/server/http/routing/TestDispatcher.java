@@ -2,6 +2,7 @@ package io.interlock.server.http.routing;
 
 import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
+import io.interlock.protocol.http.LogTime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
@@ -32,7 +33,11 @@ final class TestDispatcher implements AutoCloseable {
                                 .setMaxConcurrentStreams(100_000)
                                 .setMaxHeaderListSize(32 << 10)))
                 .requestHandler(new RequestDispatcher(
-                        List.of(routes), (token, access) -> authenticateToken(token), () -> "LEADER", registry))
+                        List.of(routes),
+                        (token, access) -> authenticateToken(token),
+                        () -> "LEADER",
+                        () -> new LogTime(1, 0),
+                        registry))
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
