@@ -107,6 +107,9 @@ public final class Main {
 
     private static int reportError(Exception error, CommandLine command) {
         LogQueue.flush();
+        if (error instanceof StandardOutput.ClosedPipeException) {
+            return StandardOutput.EXIT_CLOSED_PIPE;
+        }
         if (error instanceof InvalidInputException || error instanceof UncheckedIOException) {
             command.getErr().println("error: " + error.getMessage());
             return CommandLine.ExitCode.USAGE;

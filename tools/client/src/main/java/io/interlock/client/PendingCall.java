@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,9 @@ final class PendingCall<T> {
 
     private long timerId = -1;
     private ApiException lastError;
+
+    /** The last response if it had status 503. It names the cause better than the connection error of a dead replica. */
+    private @Nullable ApiException replicaExplanation;
 
     PendingCall(
             Vertx vertx,
@@ -193,9 +197,10 @@ final class PendingCall<T> {
     private void handleFailure(Endpoint endpoint, Throwable cause, boolean wasSent) {
         if (cause instanceof ApiException error) {
             lastError = error;
+            replicaExplanation = error.getStatus() == ApiException.UNAVAILABLE ? error : null;
         } else {
             endpoint.recordFailure();
-            lastError = endpoint.describeFailure(cause);
+            lastError = Objects.requireNonNullElseGet(replicaExplanation, () -> endpoint.describeFailure(cause));
         }
         if (lastError.getStatus() == ApiException.OVERLOADED) {
             budget.recordOverload();

@@ -269,6 +269,12 @@ public final class Session {
         return caller.getList("/v1/search" + encodeQuery(Map.of("text", text)), SearchHit[].class);
     }
 
+    /** Returns the one element of {@code kind} whose id or name is {@code name}, in any letter case. */
+    public CompletableFuture<SearchHit> getElement(SearchHit.Kind kind, String name) {
+        return caller.getResource(
+                "/v1/element" + encodeQuery(Map.of("kinds", kind.name(), "name", name)), SearchHit.class);
+    }
+
     public CompletableFuture<ModelDefinition> getModel() {
         return caller.getLargeResource("/v1/model", ModelDefinition.class);
     }

@@ -309,6 +309,20 @@ class ClientFailoverTest {
     }
 
     @Test
+    void reportsWhyAReplicaIsUnavailableInsteadOfALaterConnectionError() {
+        AtomicBoolean hasAnswered = new AtomicBoolean();
+        Session session = connect(3_000, List.of(request -> {
+            if (hasAnswered.getAndSet(true)) {
+                closeConnection(request);
+            } else {
+                failWith(503).accept(request);
+            }
+        }));
+
+        assertThatThrownBy(session.commitNoOperation()::join).hasRootCauseMessage("scripted (HTTP 503)");
+    }
+
+    @Test
     void readsTheModeOfANewerRule() {
         Session session = connect(
                 60_000, List.of(request -> request.response().end("{\"modes\": {\"OVERHEATING\": \"LOCKED\"}}")));

@@ -83,6 +83,36 @@ class ClientCommandsTest {
     }
 
     @Test
+    void acceptsUniqueNamesForIds() {
+        JsonNode hit = parseJson(runCommand(0, "search S1.132.L1.Q8 --json")).get(0);
+        String device =
+                (hit.get("name").asText() + " at " + hit.get("stationName").asText()).replace(' ', '~');
+        String station = hit.get("stationName").asText().replace(' ', '~');
+
+        assertThat(queryJson(1, "/device", "submit close " + device)).isEqualTo("S1.132.L1.Q8");
+        assertThat(runCommand(1, "check close " + device)).contains("CLOSE S1.132.L1.Q8", "EARTH_ENERGIZED");
+        assertThat(runCommand(0, "plan isolate line l1")).contains("S1.132.L1.Q8");
+        runCommand(0, "plan clear close " + device);
+        runCommand(0, "plan supply --station " + station);
+        runCommand(0, "stations show " + station);
+        assertThat(runCommand(2, "submit close Nowhere")).contains("no device 'Nowhere'");
+    }
+
+    @Test
+    void endsSilentlyOnlyIfTheReaderHasClosedThePipe() throws IOException {
+        ProcessBuilder builder = Cli.createProcessBuilder("stations", "--cluster", directory.resolve("cluster"))
+                .redirectErrorStream(false);
+        Process piped = builder.start();
+        piped.getInputStream().close();
+        Process full = builder.redirectOutput(new File("/dev/full")).start();
+
+        assertThat(new String(piped.getErrorStream().readAllBytes(), UTF_8)).doesNotContain("error");
+        assertThat(piped.onExit().join().exitValue()).isEqualTo(141);
+        assertThat(new String(full.getErrorStream().readAllBytes(), UTF_8)).contains("cannot write");
+        assertThat(full.onExit().join().exitValue()).isEqualTo(2);
+    }
+
+    @Test
     void switchesWithAnOverride() {
         assertThat(runCommand(1, "check open S1.33.F1.Q0"))
                 .contains("LOAD_INTERRUPTION", "ENERGIZED -> DEAD")
@@ -592,12 +622,12 @@ class ClientCommandsTest {
         return result.output();
     }
 
-    /** Runs a command in this JVM. "@name" stands for a file in the test's directory. */
+    /** Runs a command in this JVM. "@name" stands for a file in the test's directory, and "~" for a space. */
     private static Cli.Result executeCommand(String commandLine) {
         String[] arguments = Stream.of((commandLine + " --cluster @cluster --timeout-ms 60000").split(" "))
                 .map(word -> word.startsWith("@")
                         ? directory.resolve(word.substring(1)).toString()
-                        : word)
+                        : word.replace('~', ' '))
                 .toArray(String[]::new);
         StringWriter output = new StringWriter();
         int exitCode = Main.createCommandLine(arguments)

@@ -113,7 +113,8 @@ class DurabilityPromisesTest {
                 cluster.getProcess(id).kill();
                 arguments.add(directory.resolve(id + "/replica.json"));
             });
-            assertThat(Cli.runCommand(arguments.toArray()).output()).contains("data exists; move it away first");
+            assertThat(Cli.runCommand(arguments.toArray()).output())
+                    .contains("data is not empty; move its content away first");
             cluster.getReplicaIds().forEach(id -> FileAccess.deleteRecursively(directory.resolve(id + "/data")));
             Cli.runSuccessfully(arguments.toArray());
             restartReplicas(cluster);

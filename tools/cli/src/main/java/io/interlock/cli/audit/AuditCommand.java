@@ -11,6 +11,7 @@ import io.interlock.archive.audit.ArchiveAuditor;
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.audit.DecisionExplanation;
 import io.interlock.archive.store.RocksDbStore;
+import io.interlock.cli.StandardOutput;
 import io.interlock.cli.Subcommand;
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.Json;
@@ -19,7 +20,6 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -119,7 +119,7 @@ public final class AuditCommand implements Subcommand {
             export.writeContent(archive, new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
             return 0;
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot write the export: " + e.getMessage(), e);
+            throw StandardOutput.createWriteError("cannot write the export: " + e.getMessage());
         }
     }
 }

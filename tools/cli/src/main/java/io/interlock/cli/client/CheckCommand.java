@@ -26,6 +26,7 @@ public final class CheckCommand extends ClientCommand {
     @Override
     public Integer call() {
         return runWithSession(session -> {
+            command.device = names.getId(SearchHit.Kind.SWITCH, command.device);
             WhatIfResult result = session.previewCommand(createRequest(command)).join();
             int exitCode = printResult(
                     result,

@@ -1,5 +1,6 @@
 package io.interlock.cli.client;
 
+import io.interlock.cli.StandardOutput;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.ApiException;
 import io.interlock.client.InterlockClient;
@@ -68,6 +69,8 @@ abstract class ClientCommand implements Subcommand {
             description = "The idempotency key of a logged request. Default: a new one.")
     private String requestId = UUID.randomUUID().toString();
 
+    final ElementNames names = new ElementNames();
+
     private int requestCount;
     private @Nullable String recoveryHint;
     private @Nullable String secret;
@@ -102,7 +105,8 @@ abstract class ClientCommand implements Subcommand {
     /** Returns the exit code of {@code action}, or that of the API error that ended it. */
     final int runWithSession(ToIntFunction<Session> action) {
         try (InterlockClient client = InterlockClient.connect(connection.getSettings())) {
-            return action.applyAsInt(client.openSession(connection.getToken()).withRequestIds(this::createRequestId));
+            return names.runAction(
+                    client.openSession(connection.getToken()).withRequestIds(this::createRequestId), action);
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof ApiException error)) {
                 throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -150,7 +154,7 @@ abstract class ClientCommand implements Subcommand {
         }
         // Both layers swallow errors.
         if (output.checkError() || System.out.checkError()) {
-            throw new InvalidInputException("cannot write the result to standard output");
+            throw StandardOutput.createWriteError("cannot write the result to standard output");
         }
         return isPositive ? ExitCode.OK : EXIT_NEGATIVE_RESULT;
     }

@@ -10,7 +10,7 @@ final class DeviceAction {
     @Parameters(index = "0", paramLabel = "ACTION", description = "open or close.")
     Action action;
 
-    @Parameters(index = "1", paramLabel = "DEVICE", description = "The id of a switch.")
+    @Parameters(index = "1", paramLabel = "DEVICE", description = "The id or name of a switch.")
     String device;
 
     @Option(names = "--synchronize", description = "Close a breaker under the supervision of its synchro-check relay.")

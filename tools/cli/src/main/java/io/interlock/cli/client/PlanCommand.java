@@ -10,6 +10,7 @@ import io.interlock.core.api.schedule.RemedyRequest;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.model.Action;
+import io.interlock.protocol.http.SearchHit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,8 +38,8 @@ public final class PlanCommand extends ClientCommand {
                             names = "--further-out",
                             description = "Isolate beyond switches that are tagged or have an unknown position.")
                     boolean furtherOut) {
-        return printPlan(session -> session.createPlan(
-                new PlanRequest(PlanRequest.Goal.ISOLATE_AND_EARTH, equipment, id, furtherOut, false)));
+        return printPlan(session -> session.createPlan(new PlanRequest(
+                PlanRequest.Goal.ISOLATE_AND_EARTH, equipment, getEquipmentId(equipment, id), furtherOut, false)));
     }
 
     @Command(name = "restore", description = "Plan to return equipment to service.")
@@ -47,8 +48,8 @@ public final class PlanCommand extends ClientCommand {
             @Parameters(paramLabel = "ID") String id,
             @Option(names = "--close-normally-open", description = "Connect the normally open ends too.")
                     boolean closeNormallyOpen) {
-        return printPlan(session ->
-                session.createPlan(new PlanRequest(PlanRequest.Goal.RESTORE, equipment, id, false, closeNormallyOpen)));
+        return printPlan(session -> session.createPlan(new PlanRequest(
+                PlanRequest.Goal.RESTORE, equipment, getEquipmentId(equipment, id), false, closeNormallyOpen)));
     }
 
     @Command(
@@ -59,7 +60,10 @@ public final class PlanCommand extends ClientCommand {
             @Option(names = "--station", paramLabel = "ID", description = "Only this station.") @Nullable
                     String station) {
         return printReply(
-                session -> session.createSupplyPlan(new SupplyRequest(load, station)), PlanTexts::formatSupplyPlan);
+                session -> session.createSupplyPlan(new SupplyRequest(
+                        names.getOptionalId(SearchHit.Kind.LOAD, load),
+                        names.getOptionalId(SearchHit.Kind.STATION, station))),
+                PlanTexts::formatSupplyPlan);
     }
 
     @Command(name = "reverse", description = "Plan to undo a schedule or plan, as far as it has run.")
@@ -72,8 +76,9 @@ public final class PlanCommand extends ClientCommand {
     int planRemedy(
             @Parameters(paramLabel = "open|close") Action action, @Parameters(paramLabel = "DEVICE") String device) {
         return runWithSession(session -> {
-            Remedy remedy =
-                    session.findRemedy(new RemedyRequest(device, action, false)).join();
+            Remedy remedy = session.findRemedy(
+                            new RemedyRequest(names.getId(SearchHit.Kind.SWITCH, device), action, false))
+                    .join();
             String headline = "%s %s is %s at version %d"
                     .formatted(
                             action,
@@ -87,6 +92,10 @@ public final class PlanCommand extends ClientCommand {
                             PlanTexts.formatRemedy(remedy)),
                     remedy.reasons().isEmpty() || remedy.clearsRefusal());
         });
+    }
+
+    private String getEquipmentId(PlanRequest.Equipment equipment, String text) {
+        return names.getId(SearchHit.Kind.valueOf(equipment.name()), text);
     }
 
     private int printPlan(Function<Session, CompletableFuture<Plan>> request) {

@@ -6,6 +6,7 @@ import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.protocol.http.SearchHit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,9 @@ public final class PointsCommand extends ClientCommand {
     @Command(name = "list", description = "List the verification of each point of a station.")
     int listPoints(@Parameters(paramLabel = "STATION") String station) {
         return printTable(
-                session -> session.getSupervision().getCommissioning(station).thenApply(StationCommissioning::points),
+                session -> session.getSupervision()
+                        .getCommissioning(names.getId(SearchHit.Kind.STATION, station))
+                        .thenApply(StationCommissioning::points),
                 POINTS);
     }
 
@@ -74,7 +77,10 @@ public final class PointsCommand extends ClientCommand {
 
     @Command(name = "verify-station", description = "Attest the addresses of every listed point of a station.")
     int verifyStation(@Parameters(paramLabel = "STATION") String station, @Mixin Justification justification) {
-        return printRow(session -> session.getSupervision().verifyStation(station, justification.text), STATIONS);
+        return printRow(
+                session -> session.getSupervision()
+                        .verifyStation(names.getId(SearchHit.Kind.STATION, station), justification.text),
+                STATIONS);
     }
 
     private static Stream<String> formatProgress(List<StationCommissioning> stations) {

@@ -4,6 +4,7 @@ import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.Session;
 import io.interlock.core.api.StationLink;
+import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
 import io.interlock.protocol.http.StationSummary;
 import java.util.ArrayList;
@@ -38,7 +39,9 @@ public final class StationsCommand extends ClientCommand {
 
     @Command(name = "show", description = "Show the readings and colors of a station.")
     int showStation(@Parameters(paramLabel = "STATION") String station) {
-        return printReply(session -> session.getStationColoring(station), StationsCommand::formatStation);
+        return printReply(
+                session -> session.getStationColoring(names.getId(SearchHit.Kind.STATION, station)),
+                StationsCommand::formatStation);
     }
 
     @Command(name = "links", description = "List the age and gateways of each link.")

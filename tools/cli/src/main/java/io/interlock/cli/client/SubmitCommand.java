@@ -3,6 +3,7 @@ package io.interlock.cli.client;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.core.api.Request;
+import io.interlock.protocol.http.SearchHit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +21,11 @@ public final class SubmitCommand extends DecidingCommand {
     @Override
     public Integer call() {
         return printDecision(session -> session.submitCommand(new Request.Command(
-                createRequestId(), command.device, command.action, command.synchronize, command.overrideId, dispatch)));
+                createRequestId(),
+                names.getId(SearchHit.Kind.SWITCH, command.device),
+                command.action,
+                command.synchronize,
+                command.overrideId,
+                dispatch)));
     }
 }

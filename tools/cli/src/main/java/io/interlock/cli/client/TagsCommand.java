@@ -7,6 +7,7 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.protocol.http.SearchHit;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,14 @@ public final class TagsCommand extends ClientCommand {
                     boolean alreadyApplied) {
         return printRow(
                 session -> session.addTag(new Request.AddTag(
-                        createRequestId(), kind, device, node, line, note, alreadyApplied, transformer)),
+                        createRequestId(),
+                        kind,
+                        names.getOptionalId(SearchHit.Kind.SWITCH, device),
+                        names.getOptionalId(SearchHit.Kind.NODE, node),
+                        names.getOptionalId(SearchHit.Kind.LINE, line),
+                        note,
+                        alreadyApplied,
+                        names.getOptionalId(SearchHit.Kind.TRANSFORMER, transformer))),
                 TAGS);
     }
 

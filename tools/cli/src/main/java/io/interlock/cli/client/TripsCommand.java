@@ -10,6 +10,7 @@ import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.User;
+import io.interlock.protocol.http.SearchHit;
 import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ public final class TripsCommand extends ClientCommand {
         }
         return runWithSession(session -> {
             if (devices != null) {
-                return submitReleases(session, devices, false, null, justification.text);
+                return submitReleases(session, getSwitchIds(devices), false, null, justification.text);
             }
             User user = session.getUser().join();
             OpenSwitchList list =
@@ -113,7 +114,14 @@ public final class TripsCommand extends ClientCommand {
     int withdrawRelease(
             @Parameters(paramLabel = "DEVICE", arity = "1..*") List<String> devices,
             @Mixin Justification justification) {
-        return runWithSession(session -> submitReleases(session, devices, true, null, justification.text));
+        return runWithSession(
+                session -> submitReleases(session, getSwitchIds(devices), true, null, justification.text));
+    }
+
+    private List<String> getSwitchIds(List<String> devices) {
+        return devices.stream()
+                .map(device -> names.getId(SearchHit.Kind.SWITCH, device))
+                .toList();
     }
 
     private int submitReleases(
