@@ -13,8 +13,10 @@ import io.interlock.core.explain.CommandEvaluator;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyVersion;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
+import java.util.stream.Stream;
 
 /** Runs the evaluator on a state without deciding or logging anything. */
 public final class StateQueries {
@@ -43,6 +45,7 @@ public final class StateQueries {
         TopologyState topology = state.getTopology();
         Boolean isComplete = SearchAttempt.FIRST.runCheck(topology.getWorkspace(), () -> {
             new CommandEvaluator(topology, state.getRuleModes(), point -> 0).renewSupports();
+            topology.updateTextIndexes();
             return true;
         });
         return isComplete != null;
@@ -55,12 +58,18 @@ public final class StateQueries {
     }
 
     /**
-     * Proves the permits of {@code version} on {@code model}. The supports stay in that model's cache. Without them, the
-     * first checks after an activation would each search for a conflict with every permit.
+     * Prepares the activation of {@code model} for {@code version}, proves its permits on that model, and leaves {@code
+     * contextCount} spare contexts with their indexes. Without the supports, the first checks after an activation would each
+     * search for a conflict with every permit.
      */
-    public static void prepareSupports(StateVersion version, EncodedModel model) {
+    public static void prepareContexts(StateVersion version, EncodedModel model, int contextCount) {
         InterlockState state = version.openState();
-        new CommandEvaluator(state.precomputeActivation(model).grid().getTopology(), state.getRuleModes(), point -> 0)
-                .renewSupports();
+        TopologyVersion next = state.prepareActivation(model);
+        for (TopologyState context :
+                Stream.generate(next::takeSpareContext).limit(contextCount).toList()) {
+            new CommandEvaluator(context, state.getRuleModes(), point -> 0).renewSupports();
+            context.updateTextIndexes();
+            next.addSpareContext(context);
+        }
     }
 }

@@ -54,12 +54,14 @@ class ModelUpdateTest {
                 .buildDefinition());
         InterlockState state = interlock.getState();
         if (isPrepared) {
-            StateQueries.prepareSupports(state.publishVersion(), requireNonNull(state.findProposedModel(change.id())));
+            StateQueries.prepareContexts(
+                    state.publishVersion(), requireNonNull(state.findProposedModel(change.id())), 1);
         }
         interlock.approveChange(change);
         TopologyState topology = interlock.getState().getTopology();
+        long firstStep = topology.getWorkMeter().getStepCount();
         new CommandEvaluator(topology, state.getRuleModes(), point -> 0).renewSupports();
-        return topology.getWorkMeter().getStepCount();
+        return topology.getWorkMeter().getStepCount() - firstStep;
     }
 
     @Test
@@ -120,7 +122,7 @@ class ModelUpdateTest {
                 .selectStation("A")
                 .addDisconnector("a.new", "a.spur", "a.stub", Position.OPEN)
                 .buildDefinition());
-        interlock.getState().createModelPreparation().run();
+        interlock.getState().getProposedModels().forEach(interlock.getState().copy()::prepareActivation);
         interlock.approveChange(change);
         interlock.reloadFollower();
     }

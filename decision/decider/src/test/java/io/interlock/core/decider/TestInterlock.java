@@ -70,6 +70,7 @@ public final class TestInterlock implements ArchiveLookup {
     private InterlockState follower = new InterlockState(models);
     private InterlockState state;
     private Decider decider;
+    private Effects lastEffects;
 
     private long term;
     private long nowMs = 100_000;
@@ -146,6 +147,7 @@ public final class TestInterlock implements ArchiveLookup {
         assertThat(follower.applyEntry(entry, term)).isEqualTo(leaderEffects);
         FormatConverter.requireLevel(leaderEffects.events(), follower.getFormatLevel());
         entries.add(entry);
+        lastEffects = leaderEffects;
         Receipt receipt = leaderEffects.receipt();
         if (receipt != null && receipt.submission().request().requestId() != null) {
             receipts.putIfAbsent(
@@ -218,6 +220,10 @@ public final class TestInterlock implements ArchiveLookup {
 
     public LogEntry getLastEntry() {
         return entries.getLast();
+    }
+
+    public Effects getLastEffects() {
+        return lastEffects;
     }
 
     public List<LogEntry> getEntries() {

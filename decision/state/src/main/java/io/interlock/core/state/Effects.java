@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param receipt the request and its reply, if the entry answers one
  * @param events each decision, and each new value of a permit, override, tag, proposal, token or station link
  * @param fieldCommands the commands to deliver
- * @param proposedModel a model for which {@link InterlockState#createModelPreparation} should run in the background
+ * @param proposedModel a model for which {@link InterlockState#prepareActivation} should run in the background
  * @param modelChanged whether the entry activated a model
  */
 public record Effects(

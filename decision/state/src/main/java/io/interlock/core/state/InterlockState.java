@@ -30,6 +30,7 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyVersion;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderContext;
@@ -499,26 +500,18 @@ public final class InterlockState implements OrderContext {
     }
 
     /**
-     * Returns a task for any thread that activates each proposed model on a copy. That caches the slow part of the real
-     * activation, and lets the JIT compile the rest.
+     * Does the part of activating {@code model} that grows with the grid, and keeps the result for any thread's later version.
+     * This state stays unchanged. Returns the topology that the activation would have now. Throws if {@code model} lacks a
+     * dispatched device or the target of a tag.
      */
-    public Runnable createModelPreparation() {
-        InterlockState copy = copy();
-        return () -> copy.getProposedModels().forEach(copy::precomputeActivation);
+    public TopologyVersion prepareActivation(EncodedModel model) {
+        return PreparedActivation.prepareModel(this, model);
     }
 
     /** Returns null unless {@code changeId} is the pending proposal of a model. */
     public @Nullable EncodedModel findProposedModel(String changeId) {
         Proposal proposal = proposals.findValue(changeId);
         return proposal == null ? null : proposal.model();
-    }
-
-    /** Returns the tables for {@code model}, and leaves this state inconsistent. */
-    public NetworkTables precomputeActivation(EncodedModel model) {
-        Transaction transaction = new Transaction(version, logTimeMs, 0, formatLevel);
-        NetworkTables next = getTables().activateModel(models.getCompiledModel(model), transaction);
-        getSupervision().migratePoints(next, transaction);
-        return next;
     }
 
     public List<SensorOutage> getSensorOutages() {

@@ -26,6 +26,8 @@ public final class ModelCache {
 
     private final Map<String, CompiledModel> compilationsByHash = new ConcurrentHashMap<>();
 
+    private final Map<String, PreparedActivation> preparationsByHash = new ConcurrentHashMap<>();
+
     public ModelCache(Function<EncodedModel, ModelDefinition> decoder) {
         this.decoder = decoder;
     }
@@ -63,6 +65,22 @@ public final class ModelCache {
                 model.hash(), hash -> storeModel(new CompiledModel(model, GridModel.compile(decoder.apply(model)))));
         compilationsByHash.remove(model.hash());
         return compiled;
+    }
+
+    /** Frees the prepared activations of all models except the {@code proposed} ones. */
+    public void retainPreparations(List<EncodedModel> proposed) {
+        preparationsByHash
+                .keySet()
+                .retainAll(proposed.stream().map(EncodedModel::hash).toList());
+    }
+
+    @Nullable
+    PreparedActivation findPreparation(EncodedModel model) {
+        return preparationsByHash.get(model.hash());
+    }
+
+    void storePreparation(EncodedModel model, PreparedActivation preparation) {
+        preparationsByHash.put(model.hash(), preparation);
     }
 
     private synchronized @Nullable CompiledModel findModel(String hash) {

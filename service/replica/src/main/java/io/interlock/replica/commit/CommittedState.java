@@ -51,6 +51,7 @@ public final class CommittedState implements Executor {
     private final List<ObjIntConsumer<AppliedEntry>> entryListeners = new ArrayList<>();
     private final List<Runnable> payloadListeners = new ArrayList<>();
     private final TaskBacklog backlog;
+    private final ActivationPreparer activationPreparer;
     private final AtomicReference<StateSummary> summary;
     private final LogTimeLowerBound logTimeBound = new LogTimeLowerBound();
     private final StateWriter writer;
@@ -74,6 +75,7 @@ public final class CommittedState implements Executor {
         backlog = new TaskBacklog(
                 environment.committedExecutor(),
                 error -> environment.fatalErrorHandler().accept("cannot apply the committed log", error));
+        activationPreparer = new ActivationPreparer(models, environment.backgroundExecutor());
         archiveWriter = new ArchiveWriter(environment.archive(), environment.history());
         unwrittenRecords = new RecordOverlay(archiveWriter);
     }
@@ -228,9 +230,7 @@ public final class CommittedState implements Executor {
             snapshotDueLogTimeMs = Long.MAX_VALUE;
             isSnapshotRequested = true;
         }
-        if (effects.proposedModel() != null) {
-            environment.backgroundExecutor().execute(state.createModelPreparation());
-        }
+        activationPreparer.handleEntry(applied, state);
         appliedVersion = applied.successor();
         entryListeners.forEach(listener -> listener.accept(applied, encoded.bytes().length));
         listeners.forEach(listener -> listener.onCommit(version, effects));

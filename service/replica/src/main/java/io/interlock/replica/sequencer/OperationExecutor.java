@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class OperationExecutor {
     private static final int MAX_COMPILING_MODELS = 2;
 
+    /** Each pass proves the permits that were issued during the previous one, and is several times as fast. */
+    private static final int PREPARATION_PASS_COUNT = 3;
+
     private final ReplicaContext context;
 
     /** The proposals and approvals that wait for the preparation of a model. A client's retries share one. */
@@ -146,17 +149,25 @@ public final class OperationExecutor {
         if (isProposal) {
             context.environment().backgroundExecutor().execute(() -> onEnd.accept(compileModel(model)));
         } else {
-            // The second pass proves the permits that were issued during the first.
-            prepareSupports(model, () -> prepareSupports(model, () -> onEnd.accept(null)));
+            prepareContexts(model, PREPARATION_PASS_COUNT, () -> onEnd.accept(null));
         }
     }
 
     /** An activation does not depend on its preparation, which fails if the model lacks a dispatched device. */
-    private void prepareSupports(EncodedModel model, Runnable onEnd) {
+    private void prepareContexts(EncodedModel model, int passCount, Runnable onEnd) {
+        // One for each worker, one for the state thread, and one for the next leader.
+        int contextCount = context.environment().workerThreads().size() + 2;
         var unused = CompletableFuture.runAsync(
-                        () -> StateQueries.prepareSupports(context.committed().getAppliedVersion(), model),
+                        () -> StateQueries.prepareContexts(
+                                context.committed().getAppliedVersion(), model, contextCount),
                         context.environment().backgroundExecutor())
-                .whenComplete((ignored, error) -> onEnd.run());
+                .whenComplete((ignored, error) -> {
+                    if (passCount > 1 && error == null) {
+                        prepareContexts(model, passCount - 1, onEnd);
+                    } else {
+                        onEnd.run();
+                    }
+                });
     }
 
     private @Nullable Rejection compileModel(EncodedModel model) {

@@ -92,8 +92,8 @@ public final class StallTimings {
 
         AdminChange change = (AdminChange) leader.submitRequest(
                 "first", new Request.ProposeModel(null, encodedModels.get((round + 1) % 2), "timing"));
-        StateQueries.prepareSupports(leader.getState().publishVersion(), encodedModels.get((round + 1) % 2));
-        IntStream.range(0, 50).forEach(index -> requestPermit(false));
+        StateQueries.prepareContexts(leader.getState().publishVersion(), encodedModels.get((round + 1) % 2), 1);
+        IntStream.range(0, 200).forEach(index -> issueAndCancel());
         measureStall(
                 "activation", () -> leader.submitRequest("second", new Request.ApproveChange(null, change.id(), null)));
 

@@ -13,7 +13,9 @@ import io.interlock.core.state.table.EquipmentIndex.Equipment;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 
 /** Rejects a model that would lose a dispatched command, a rule mode, a trip, an address suspicion or the protection of a tag, or redirect an order. */
 final class ModelUpdateValidator {
@@ -32,7 +34,13 @@ final class ModelUpdateValidator {
     /** Throws {@link RejectedException} unless the model can replace the active one now. */
     void validateUpdate() {
         NetworkTables tables = state.getTables();
-        for (TrackedPermit tracked : tables.permits().getPermitsInField()) {
+        IntList changedSwitches =
+                IntArrayList.toList(migration.getChangedPoints().intStream().filter(current.getGrid()::isSwitch));
+        for (TrackedPermit tracked : changedSwitches
+                .intStream()
+                .mapToObj(tables.permits()::getPermitsInField)
+                .flatMap(List::stream)
+                .toList()) {
             requireDevice(
                     tracked.getPermit().device(),
                     "the dispatched permit " + tracked.getPermit().id());
@@ -48,7 +56,8 @@ final class ModelUpdateValidator {
                     "The model removes an element that has its own rule modes: " + e.getMessage());
         }
         state.getRuleModes().devices().keySet().forEach(device -> requireDevice(device, "its own rule modes"));
-        IntStream.range(0, current.getGrid().getSwitchCount())
+        changedSwitches
+                .intStream()
                 .filter(device -> migration.getUnmovedPoint(device) == IdIndex.ABSENT)
                 .forEach(this::validateMovedSwitch);
         state.getOrders().getOrders().forEach(this::validateOrder);

@@ -99,6 +99,18 @@ public class NetworkState {
         }
     }
 
+    /** Passes to {@code action}, at least once, each key that {@link #moveToNetwork} would log. */
+    public final void forEachDifferentKey(NetworkVersion version, IntConsumer action) {
+        pages.forEachDifferentKey(version.pages, action);
+    }
+
+    /** Gives {@code point} the reading, retained reading and reclose flag of {@code sourcePoint}, which may be in another model. */
+    public final void copyReadings(int point, NetworkState source, int sourcePoint) {
+        pages.retainedReadings().set(point, source.pages.retainedReadings().get(sourcePoint));
+        pages.reclosingBreakers().set(point, source.isReclosing(sourcePoint));
+        setReading(point, source.getReading(sourcePoint));
+    }
+
     public final GridModel getModel() {
         return model;
     }

@@ -4,7 +4,9 @@ import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.storage.PagedIntSet;
 import io.interlock.core.kernel.storage.PagedLongArray;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,12 +38,21 @@ public final class RecentTrips {
 
     /** Ignores {@code trip} unless the state already has a permit that it concerns. */
     public void addTrip(Trip trip) {
-        if (trip.version() > getOldestDispatchVersion()) {
-            pages.trippedBreakers().set(trip.breaker(), true);
-            pages.tripVersions().set(trip.breaker(), trip.version());
-            pages.tripBounds().set(LATEST_TRIP, Math.max(getLatestTripVersion(), trip.version()));
+        if (storeTrip(trip)) {
             listener.accept(trip.breaker());
         }
+    }
+
+    /** Has the effect of removing all trips and adding {@code trips}, but reports only the breakers that this changes. */
+    public void replaceTrips(List<Trip> trips) {
+        Set<Trip> previous = new LinkedHashSet<>(listTrips());
+        removeTripsUpTo(Long.MAX_VALUE);
+        for (Trip trip : trips) {
+            if (storeTrip(trip) && !previous.remove(trip)) {
+                listener.accept(trip.breaker());
+            }
+        }
+        previous.forEach(trip -> listener.accept(trip.breaker()));
     }
 
     /** Lists the trips, ordered by breaker. */
@@ -83,6 +94,16 @@ public final class RecentTrips {
         if (isEmpty()) {
             pages.tripBounds().set(LATEST_TRIP, Long.MIN_VALUE);
         }
+    }
+
+    private boolean storeTrip(Trip trip) {
+        if (trip.version() <= getOldestDispatchVersion()) {
+            return false;
+        }
+        pages.trippedBreakers().set(trip.breaker(), true);
+        pages.tripVersions().set(trip.breaker(), trip.version());
+        pages.tripBounds().set(LATEST_TRIP, Math.max(getLatestTripVersion(), trip.version()));
+        return true;
     }
 
     boolean isEmpty() {

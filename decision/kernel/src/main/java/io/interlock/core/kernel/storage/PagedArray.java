@@ -2,6 +2,7 @@ package io.interlock.core.kernel.storage;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fixed-length array in a radix tree of three levels: a root, directories and pages of type {@code P}. A copy shares the
@@ -51,9 +52,12 @@ abstract class PagedArray<P> {
         sharedRoot = root;
     }
 
-    /** Passes each index at which {@code other} differs to {@code action}, in ascending order. It skips shared pages. */
-    public final void forEachDifference(PagedArray<P> other, IntConsumer action) {
-        compareTrees(other.root, action);
+    /**
+     * Passes each index at which {@code other} differs to {@code action}, in ascending order. It skips shared pages. Null
+     * stands for a blank array.
+     */
+    public final void forEachDifference(@Nullable PagedArray<P> other, IntConsumer action) {
+        compareTrees(other == null ? blankRoot : other.root, action);
     }
 
     /** Passes each index whose element is neither zero nor null to {@code action}, in ascending order. */

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable list for each index, most of them empty, with the rules of a {@link PagedArray} for copies and threads. */
 public final class PagedListMap<T> {
@@ -32,9 +32,9 @@ public final class PagedListMap<T> {
         lists.moveTo(target.lists);
     }
 
-    /** Passes to {@code action} at least each key whose list differs in {@code other}. */
-    public void forEachDifference(PagedListMap<T> other, IntConsumer action) {
-        lists.forEachDifference(other.lists, action);
+    /** Passes to {@code action} at least each key whose list differs in {@code other}. Null stands for an empty map. */
+    public void forEachDifference(@Nullable PagedListMap<T> other, IntConsumer action) {
+        lists.forEachDifference(other == null ? null : other.lists, action);
     }
 
     public boolean isEmpty() {
@@ -49,11 +49,6 @@ public final class PagedListMap<T> {
     /** As {@link PagedIntSet#listElements}, for the keys whose list has an element. */
     public IntList listKeys() {
         return keys.listElements();
-    }
-
-    /** Passes each key whose list has an element to {@code action}, in ascending order. */
-    public void forEach(BiConsumer<Integer, List<T>> action) {
-        lists.forEachNonBlank(key -> action.accept(key, get(key)));
     }
 
     /** Accepts any {@code key}. */

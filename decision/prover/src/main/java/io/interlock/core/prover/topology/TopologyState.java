@@ -50,13 +50,26 @@ public final class TopologyState extends NetworkState {
         return new TopologyVersion(publishNetwork(), caches);
     }
 
-    /** Returns this context after it has moved to {@code version}, or a new one if that has another model or other caches. */
+    /** Returns this context after it has moved to {@code version}, or its successor if that has another model or other caches. */
     public TopologyState openVersion(TopologyVersion version) {
         if (!caches.equals(version.caches)) {
-            return new TopologyState(version);
+            return createSuccessor(version);
         }
         moveToNetwork(version.network);
         return this;
+    }
+
+    /** Returns another context at {@code version}, to replace this one. Only one that has run a check needs a spare's indexes. */
+    public TopologyState createSuccessor(TopologyVersion version) {
+        return kernel == null ? new TopologyState(version) : version.takeSpareContext();
+    }
+
+    /** Builds or updates the indexes that the texts of a check use. It may exceed the limit of the work meter. */
+    public void updateTextIndexes() {
+        var unused = overdueIndex.hasDevices();
+        if (getModel().getSwitchCount() > 0) {
+            colorLocally(0, false);
+        }
     }
 
     /** Returns another context at the current version, whose changes leave this one alone. */

@@ -7,9 +7,12 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link PointHistory} of each point. */
 final class PointHistoryTable {
@@ -33,31 +36,44 @@ final class PointHistoryTable {
         return new PointHistoryTable(model, histories.copy());
     }
 
-    /** Returns this table for the model of {@code next}, without the points that the update removed, whose last movements it archives. */
-    PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration, Transaction transaction) {
-        PointHistoryTable table = loadTable(next.grid().getModel(), List.of());
-        for (int point = 0; point < model.getPoints().size(); point++) {
-            PointHistory history = histories.get(point);
+    /**
+     * Gives this table, which is the migration of {@code base}, the histories of {@code current}. Both have the previous model.
+     * It omits the points that the update removes, and archives their last movements.
+     */
+    void migrateChanges(
+            PointHistoryTable current,
+            @Nullable PointHistoryTable base,
+            NetworkTables next,
+            ModelMigration migration,
+            Transaction transaction) {
+        IntSortedSet points = new IntRBTreeSet(migration.getChangedPoints());
+        current.histories.forEachDifference(base == null ? null : base.histories, points::add);
+        for (int point : points) {
+            PointHistory history = current.histories.get(point);
             int nextPoint = migration.getNextPoint(point);
+            int target = nextPoint != IdIndex.ABSENT ? nextPoint : migration.getUnmovedPoint(point);
+            if (target != IdIndex.ABSENT) {
+                histories.set(target, null);
+            }
             if (history == null || !isStored(history)) {
                 continue;
             }
             if (transaction.getFormatLevel() < ModelMigration.LOCATION_LEVEL) {
                 if (nextPoint != IdIndex.ABSENT && next.stations().getReported(nextPoint) != Reading.NEVER_REPORTED) {
-                    table.setHistory(nextPoint, history);
+                    setHistory(nextPoint, history);
                 }
             } else if (migration.isSameEquipment(point)) {
-                table.setHistory(nextPoint, history);
+                setHistory(nextPoint, history);
             } else if (nextPoint != IdIndex.ABSENT) {
                 // Its neighbors may only have been renamed, so it keeps its restrictions but not its release.
-                table.setHistory(nextPoint, history.withReleasedBy(null));
+                setHistory(nextPoint, history.withReleasedBy(null));
             } else if (history.lastMovement() != null && migration.getUnmovedPoint(point) != IdIndex.ABSENT) {
-                table.setHistory(migration.getUnmovedPoint(point), history.applyKindChange(model.getSwitchKind(point)));
+                setHistory(
+                        migration.getUnmovedPoint(point), history.applyKindChange(current.model.getSwitchKind(point)));
             } else {
                 Optional.ofNullable(history.findUnarchivedMovement()).ifPresent(transaction::emitEvent);
             }
         }
-        return table;
     }
 
     List<PointHistory> getHistories() {

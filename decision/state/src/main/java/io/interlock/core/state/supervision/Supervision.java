@@ -1,5 +1,6 @@
 package io.interlock.core.state.supervision;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.Alarm;
@@ -21,7 +22,6 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.MovementCursor;
 import io.interlock.core.state.log.SkippedRange;
 import io.interlock.core.state.log.StationFindings;
-import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.RecloseWindows;
 import io.interlock.core.state.table.StationStream;
@@ -323,13 +323,28 @@ public final class Supervision {
         replaceEvidence(getEvidence(station).withAttestations(attestations), tables, transaction);
     }
 
-    /** Moves the histories of points to the indices of {@code next}, if {@code transaction} has replaced the model. */
-    public void migratePoints(NetworkTables next, Transaction transaction) {
-        ModelMigration migration = transaction.findMigration();
-        if (migration != null) {
-            points = points.migrateTable(next, migration, transaction);
-            streamCursors.retainElements(next.grid().getModel());
-        }
+    /**
+     * Moves the histories of points to the indices of {@code next}, whose model {@code transaction} has activated.
+     *
+     * @param base the tables of any version under the previous model, or null
+     * @param migratedBase {@code base} after this method, or null
+     */
+    public void migratePoints(
+            @Nullable Supervision base,
+            @Nullable Supervision migratedBase,
+            NetworkTables next,
+            Transaction transaction) {
+        PointHistoryTable previous = points;
+        points = migratedBase == null
+                ? PointHistoryTable.loadTable(next.grid().getModel(), List.of())
+                : migratedBase.points.copy();
+        points.migrateChanges(
+                previous,
+                base == null ? null : base.points,
+                next,
+                requireNonNull(transaction.findMigration()),
+                transaction);
+        streamCursors.retainElements(next.grid().getModel());
     }
 
     /** Applies the consequences of what {@code transaction} has done to {@code tables}. */
@@ -337,7 +352,7 @@ public final class Supervision {
             NetworkTables tables, boolean isModelChanged, Supplier<String> alarmIdSupplier, Transaction transaction) {
         GridModel model = tables.grid().getModel();
         if (isModelChanged) {
-            migratePoints(tables, transaction);
+
             VerificationMigration.endMovedVerifications(this, tables, transaction);
             commands.values().stream()
                     .flatMap(List::stream)

@@ -1,16 +1,16 @@
 package io.interlock.core.state.table;
 
-import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.model.Position;
-import io.interlock.core.prover.topology.TopologyState;
-import io.interlock.core.prover.topology.TopologyVersion;
+import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.table.EquipmentIndex.Equipment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ public final class ModelMigration {
 
     private final String previousModelHash;
     private final int[] previousPoints;
-    private final int[] previousSections;
+    private final IntList newSections;
     private final int[] nextPoints;
     private final int[] nextSections;
     private final BitSet sectionsNearChanges = new BitSet();
@@ -31,18 +31,34 @@ public final class ModelMigration {
     private final int[] unmovedPoints;
     private final Int2ObjectMap<Equipment> lostEquipmentByPoint = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Equipment> lostEquipmentBySection = new Int2ObjectOpenHashMap<>();
-    private final TopologyVersion initialTopology;
+    private final int[] previousStations;
+    private final IntList newPoints;
+    private final IntList changedPoints;
+    private final BitSet stationsWithNewPoints = new BitSet();
+    private final NetworkTables blankTables;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
         previousModelHash = previous.getEncoded().hash();
         previousPoints = new int[next.getGrid().getPoints().size()];
         Arrays.setAll(previousPoints, point -> next.findEqualPoint(point, previous));
-        previousSections = new int[next.getGrid().getSectionCount()];
+        int[] previousSections = new int[next.getGrid().getSectionCount()];
         Arrays.setAll(previousSections, section -> next.findEqualSection(section, previous));
+        newSections = IntImmutableList.toList(IntStream.range(0, previousSections.length)
+                .filter(section -> previousSections[section] == IdIndex.ABSENT));
         nextPoints =
                 invertMapping(previousPoints, previous.getGrid().getPoints().size());
         nextSections = invertMapping(previousSections, previous.getGrid().getSectionCount());
-        initialTopology = createNormalTopology(next.getGrid()).publishVersion();
+        previousStations = new int[next.getGrid().getStations().size()];
+        Arrays.setAll(
+                previousStations,
+                station -> previous.getGrid()
+                        .getStations()
+                        .findIndex(next.getGrid().getStations().getId(station)));
+        newPoints = IntImmutableList.toList(
+                IntStream.range(0, previousPoints.length).filter(point -> previousPoints[point] == IdIndex.ABSENT));
+        newPoints.forEach(point -> stationsWithNewPoints.set(next.getGrid().getPointStation(point)));
+        blankTables = NetworkTables.createEmpty(next).publishVersion();
+
         EquipmentIndex equipment = previous.getEquipment();
         for (int section = 0; section < nextSections.length; section++) {
             sectionsWithOtherBranches.set(section, !equipment.hasEqualBranches(section, next.getEquipment()));
@@ -53,6 +69,8 @@ public final class ModelMigration {
         }
         unmovedPoints = nextPoints.clone();
         compareLocations(previous.getGrid(), new PointLocations(previous, next));
+        changedPoints =
+                IntImmutableList.toList(IntStream.range(0, nextPoints.length).filter(point -> !isSameEquipment(point)));
         lostEquipmentByPoint.forEach((point, lost) -> equipment
                 .listTerminalSections(point)
                 .intStream()
@@ -101,8 +119,20 @@ public final class ModelMigration {
         return transaction.getFormatLevel() < LOCATION_LEVEL || isSameEquipment(previousPoint);
     }
 
-    /** Returns whether the activation in {@code transaction} counts the section as unchanged. */
-    boolean keepsSection(int previousSection, Transaction transaction) {
+    /** Returns the equal sections of the next model, or null if the activation in {@code transaction} changes one. */
+    @Nullable
+    SectionSet migrateSections(SectionSet previousSections, Transaction transaction) {
+        int[] sections = previousSections.toArray();
+        for (int index = 0; index < sections.length; index++) {
+            if (!keepsSection(sections[index], transaction)) {
+                return null;
+            }
+            sections[index] = nextSections[sections[index]];
+        }
+        return SectionSet.of(sections);
+    }
+
+    private boolean keepsSection(int previousSection, Transaction transaction) {
         return nextSections[previousSection] != IdIndex.ABSENT
                 && (transaction.getFormatLevel() < LOCATION_LEVEL || !sectionsWithOtherBranches.get(previousSection));
     }
@@ -114,11 +144,6 @@ public final class ModelMigration {
     /** Returns the equal point of the previous model, or {@link IdIndex#ABSENT}. */
     public int getPreviousPoint(int point) {
         return previousPoints[point];
-    }
-
-    /** Returns the equal section of the previous model, or {@link IdIndex#ABSENT}. */
-    int getPreviousSection(int section) {
-        return previousSections[section];
     }
 
     /** Returns the equal point of the next model, or {@link IdIndex#ABSENT}. */
@@ -136,24 +161,41 @@ public final class ModelMigration {
         return sectionsNearChanges.get(previousSection);
     }
 
-    /** Returns a topology of the next model. The caller must set the reading of every point. */
-    TopologyState createTopology() {
-        return new TopologyState(initialTopology);
+    /** Returns the points of the previous model for which {@link #isSameEquipment} is false, in ascending order. */
+    public IntList getChangedPoints() {
+        return changedPoints;
     }
 
-    /** Setting a reading is cheapest if it does not change, and most switches are in their normal position. */
-    private static TopologyState createNormalTopology(GridModel model) {
-        TopologyState topology = new TopologyState(model);
-        for (int point = 0; point < model.getPoints().size(); point++) {
-            if (model.isSwitch(point)) {
-                topology.setReading(
-                        point,
-                        model.getSwitch(point).normalPosition() == Position.CLOSED ? Reading.CLOSED : Reading.OPEN);
-            } else {
-                topology.setReading(point, Reading.LIVE);
-            }
-        }
-        return topology;
+    /** Returns the points of the next model without an equal point in the previous one. */
+    public IntList getNewPoints() {
+        return newPoints;
+    }
+
+    /** Returns the sections of the next model without an equal section in the previous one. */
+    IntList getNewSections() {
+        return newSections;
+    }
+
+    /** Returns the sections of the previous model that are near a change, or lose their equipment. */
+    IntStream streamAffectedSections() {
+        return IntStream.concat(
+                        sectionsNearChanges.stream(),
+                        lostEquipmentBySection.keySet().intStream())
+                .distinct();
+    }
+
+    /** Returns the station of the previous model with the same id, or {@link IdIndex#ABSENT}. */
+    int getPreviousStation(int station) {
+        return previousStations[station];
+    }
+
+    boolean hasNewPoints(int station) {
+        return stationsWithNewPoints.get(station);
+    }
+
+    /** Returns the published tables of the next model before any entry. */
+    NetworkTables getBlankTables() {
+        return blankTables;
     }
 
     private static int[] invertMapping(int[] mapping, int size) {

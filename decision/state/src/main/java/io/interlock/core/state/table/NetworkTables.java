@@ -6,7 +6,6 @@ import io.interlock.core.api.Tag;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import java.util.Base64;
 import java.util.List;
@@ -115,30 +114,9 @@ public record NetworkTables(
                 recloseWindows.copy(gridCopy));
     }
 
-    /** Returns the tables for {@code model}, which must contain each tag's target and each dispatched device. */
-    public NetworkTables activateModel(CompiledModel model, Transaction transaction) {
-        ModelMigration migration = model.getMigration(grid.getCompiledModel());
-        transaction.setMigration(migration);
-        VersionedTopology next = grid.migrateVersions(model, migration, transaction.getVersion());
-        List<SensorOutage> remainingOutages = outages.getValues().stream()
-                .filter(outage ->
-                        grid.getCompiledModel().findEqualPoint(getPoint(outage.sensor()), model) != IdIndex.ABSENT)
-                .filter(outage -> migration.keepsAuthorization(getPoint(outage.sensor()), transaction))
-                .toList();
-        NetworkTables tables = assembleTables(
-                next,
-                stations.migrateTable(next, migration, transaction.getLogTimeMs()),
-                permits.migrateTable(next, migration, transaction),
-                tags.migrateTable(next, migration),
-                remainingOutages,
-                recloseWindows.getWindows());
-        for (RecentTrips.Trip trip : grid.getTopology().getRecentTrips().listTrips()) {
-            int breaker = migration.getNextPoint(trip.breaker());
-            if (breaker != IdIndex.ABSENT) {
-                next.getTopology().getRecentTrips().addTrip(new RecentTrips.Trip(breaker, trip.version()));
-            }
-        }
-        return tables;
+    /** Returns a usable copy of this published version, to replace {@code predecessor}, which stays usable. */
+    NetworkTables openSuccessor(NetworkTables predecessor) {
+        return copyOnto(grid.openSuccessor(predecessor.grid));
     }
 
     public void applyLinkProblems(EntryContent.LinkProblems content, Transaction transaction) {
@@ -196,7 +174,7 @@ public record NetworkTables(
         outages.fireTimers(outageLimitMs, outage -> applyOutage(outage.sensor(), null, transaction));
     }
 
-    private void storeOutage(String sensor, @Nullable SensorOutage outage) {
+    void storeOutage(String sensor, @Nullable SensorOutage outage) {
         if (outage == null) {
             outages.removeValue(sensor);
         } else {
@@ -205,7 +183,7 @@ public record NetworkTables(
         grid.getTopology().setOutOfService(getPoint(sensor), outage != null);
     }
 
-    private int getPoint(String pointId) {
+    int getPoint(String pointId) {
         return grid.getModel().getPoints().requireIndex(pointId);
     }
 }

@@ -12,16 +12,20 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.storage.PagedListMap;
 import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.log.PermitRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +40,16 @@ public final class PermitTable {
     /** Openings may repeat on a device whose earlier commands are unresolved; this bounds them. */
     private static final int MAX_PERMITS_PER_DEVICE = 1_000;
 
+    private static final Comparator<TrackedPermit> ISSUE_ORDER =
+            Comparator.comparingLong(tracked -> tracked.getPermit().networkVersion());
+
     private final VersionedTopology grid;
     private final GridModel model;
     private final TimedTable<TrackedPermit> permits;
     private final Quota quota;
+
+    /** Each list is ordered by permit id. */
+    private final PagedListMap<TrackedPermit> permitsByDevice;
     /** For each station, the device of each dispatched command. A stored list is never modified. */
     private final PagedObjectArray<IntList> devicesInField;
 
@@ -51,6 +61,7 @@ public final class PermitTable {
                 grid,
                 createTimedTable(grid.getModel()),
                 new Quota(LIMITS),
+                new PagedListMap<>(grid.getModel().getSwitchCount()),
                 new PagedObjectArray<>(grid.getModel().getStations().size()));
     }
 
@@ -58,11 +69,13 @@ public final class PermitTable {
             VersionedTopology grid,
             TimedTable<TrackedPermit> permits,
             Quota quota,
+            PagedListMap<TrackedPermit> permitsByDevice,
             PagedObjectArray<IntList> devicesInField) {
         this.grid = grid;
         this.model = grid.getModel();
         this.permits = permits;
         this.quota = quota;
+        this.permitsByDevice = permitsByDevice;
         this.devicesInField = devicesInField;
     }
 
@@ -88,28 +101,44 @@ public final class PermitTable {
     }
 
     PermitTable copy(VersionedTopology gridCopy) {
-        return new PermitTable(gridCopy, permits.copy(), quota.copy(), devicesInField.copy());
+        return new PermitTable(gridCopy, permits.copy(), quota.copy(), permitsByDevice.copy(), devicesInField.copy());
     }
 
-    /** Returns this table for another model, and voids each ISSUED permit with an affected section that differs. */
-    PermitTable migrateTable(VersionedTopology next, ModelMigration migration, Transaction transaction) {
-        PermitTable table = new PermitTable(next);
-        for (TrackedPermit tracked : permits.getValues()) {
-            int[] sections = tracked.record().affectedSections().toArray();
-            boolean isUnchanged = migration.keepsAuthorization(
-                    model.getPoints().requireIndex(tracked.getPermit().device()), transaction);
-            for (int index = 0; index < sections.length; index++) {
-                isUnchanged &= migration.keepsSection(sections[index], transaction);
-                sections[index] = migration.getNextSection(sections[index]);
+    /**
+     * Gives this table, which is the migration of {@code base}, the permits of {@code current}. Both have the previous model.
+     * It voids each ISSUED permit with an affected section that differs.
+     *
+     * @param devicesWithVoidedPermits those of {@code base}, which it replaces by those of {@code current}
+     */
+    void migrateChanges(
+            PermitTable current,
+            @Nullable PermitTable base,
+            IntSet devicesWithVoidedPermits,
+            ModelMigration migration,
+            Transaction transaction) {
+        IntSet devices = new IntLinkedOpenHashSet(devicesWithVoidedPermits);
+        current.permitsByDevice.forEachDifference(base == null ? null : base.permitsByDevice, devices::add);
+        devicesWithVoidedPermits.clear();
+        List<TrackedPermit> voided = new ArrayList<>();
+        devices.forEach(device -> {
+            if (base != null) {
+                base.permitsByDevice
+                        .get(device)
+                        .forEach(tracked -> removePermit(tracked.getPermit().id()));
             }
-            if (isUnchanged) {
-                table.storePermit(tracked.withRecord(tracked.record().withAffectedSections(SectionSet.of(sections))));
+        });
+        devices.forEach(device -> current.permitsByDevice.get(device).forEach(tracked -> {
+            SectionSet sections = migration.migrateSections(tracked.record().affectedSections(), transaction);
+            if (sections != null && migration.keepsAuthorization(device, transaction)) {
+                storePermit(tracked.withRecord(tracked.record().withAffectedSections(sections)));
             } else {
-                transaction.emitEvent(tracked.getPermit()
-                        .withState(PermitState.VOIDED, "A model update changed an affected section."));
+                voided.add(tracked);
+                devicesWithVoidedPermits.add(device);
             }
-        }
-        return table;
+        }));
+        voided.sort(ISSUE_ORDER);
+        voided.forEach(tracked -> transaction.emitEvent(
+                tracked.getPermit().withState(PermitState.VOIDED, "A model update changed an affected section.")));
     }
 
     /** Returns and forgets the devices whose command has ended after its permit, which emits no event. */
@@ -145,31 +174,37 @@ public final class PermitTable {
         return permits.findValue(permitId);
     }
 
+    /** Returns the permits, oldest first. */
     public List<TrackedPermit> getPermits() {
-        return permits.getValues();
+        return permits.getValues().stream().sorted(ISSUE_ORDER).toList();
     }
 
     /** Returns the permits that {@link TrackedPermit#isInField count as dispatched}, oldest first. */
     public List<TrackedPermit> getPermitsInField() {
-        IntList devices = new IntArrayList();
-        devicesInField.forEachNonBlank(station -> devices.addAll(getDevicesInField(station)));
-        return devices.intStream()
-                .distinct()
-                .mapToObj(this::getPermitsInField)
-                .flatMap(List::stream)
-                .sorted(Comparator.comparingLong(tracked -> tracked.getPermit().networkVersion()))
-                .toList();
+        List<TrackedPermit> inField = new ArrayList<>();
+        forEachDeviceInField(device -> inField.addAll(getPermitsInField(device)));
+        inField.sort(ISSUE_ORDER);
+        return inField;
+    }
+
+    private void forEachDeviceInField(IntConsumer action) {
+        devicesInField.forEachNonBlank(station -> {
+            IntList devices = getDevicesInField(station);
+            for (int index = 0; index < devices.size(); index++) {
+                if (index == 0 || devices.getInt(index) != devices.getInt(index - 1)) {
+                    action.accept(devices.getInt(index));
+                }
+            }
+        });
     }
 
     /** Returns the permits of {@code device} that {@link TrackedPermit#isInField count as dispatched}. */
     public List<TrackedPermit> getPermitsInField(int device) {
-        if (!getDevicesInField(model.getPointStation(device)).contains(device)) {
-            return List.of();
+        List<TrackedPermit> all = permitsByDevice.get(device);
+        if (all.size() <= 1) {
+            return all.isEmpty() || all.getFirst().isInField() ? all : List.of();
         }
-        return grid.getTopology().getOutstanding(device).stream()
-                .filter(OutstandingCommand::isDispatched)
-                .map(outstanding -> requireNonNull(findPermit(outstanding.permitId())))
-                .toList();
+        return all.stream().filter(TrackedPermit::isInField).toList();
     }
 
     public IntList getDevicesInField(int station) {
@@ -177,7 +212,11 @@ public final class PermitTable {
     }
 
     public Command getCommand(Permit permit) {
-        return new Command(model.getPoints().requireIndex(permit.device()), permit.action(), permit.synchronize());
+        return toCommand(model.getPoints().requireIndex(permit.device()), permit);
+    }
+
+    private static Command toCommand(int device, Permit permit) {
+        return new Command(device, permit.action(), permit.synchronize());
     }
 
     /** Applies a decision that issued, dispatched or voided a permit. */
@@ -355,7 +394,13 @@ public final class PermitTable {
 
     /** Restarts the timers of dispatched commands. Must precede the timers of a term's first entry. */
     void restartTimers(long logTimeMs, long unprovenMs) {
-        getPermitsInField().forEach(tracked -> storePermit(tracked.restartTimer(logTimeMs, unprovenMs)));
+        forEachDeviceInField(device -> {
+            for (TrackedPermit tracked : getPermitsInField(device)) {
+                TrackedPermit restarted = tracked.restartTimer(logTimeMs, unprovenMs);
+                putPermit(device, restarted);
+                grid.getTopology().putOutstanding(restarted.toOutstanding(toCommand(device, tracked.getPermit())));
+            }
+        });
     }
 
     /** Gives the permits of format level 1 an operating window, and lets them retain the readings that are known now. */
@@ -389,7 +434,7 @@ public final class PermitTable {
     /** As {@link #storePermit}, but leaves the topology and its cached proofs alone unless {@code tracked} is removed. */
     void replaceProgress(TrackedPermit tracked) {
         if (tracked.isInField()) {
-            permits.putValue(tracked);
+            putPermit(getCommand(tracked.getPermit()).device(), tracked);
         } else {
             storePermit(tracked);
         }
@@ -398,34 +443,66 @@ public final class PermitTable {
     /** Stores {@code tracked} in all indices, or removes it from them if it and its command have ended. */
     void storePermit(TrackedPermit tracked) {
         Permit permit = tracked.getPermit();
-        Command command = getCommand(permit);
-        TrackedPermit previous = findPermit(permit.id());
+        if (permit.state().isOutstanding() || tracked.isInField()) {
+            Command command = getCommand(permit);
+            updateUsage(command.device(), putPermit(command.device(), tracked), tracked);
+            grid.getTopology().putOutstanding(tracked.toOutstanding(command));
+            return;
+        }
+        TrackedPermit previous = removePermit(permit.id());
+        if (previous != null && !previous.getPermit().state().isOutstanding()) {
+            devicesOfEndedCommands.add(permit.device());
+        }
+    }
+
+    /** Returns the replaced value, or null. */
+    private @Nullable TrackedPermit putPermit(int device, TrackedPermit tracked) {
+        List<TrackedPermit> others =
+                listOtherPermits(device, tracked.getPermit().id());
+        others.add(tracked);
+        others.sort(Comparator.comparing(other -> other.getPermit().id()));
+        permitsByDevice.put(device, others);
+        return permits.putValue(tracked);
+    }
+
+    /** Returns the removed value, or null. */
+    private @Nullable TrackedPermit removePermit(String permitId) {
+        TrackedPermit previous = permits.removeValue(permitId);
+        if (previous != null) {
+            int device = getCommand(previous.getPermit()).device();
+            permitsByDevice.put(device, listOtherPermits(device, permitId));
+            updateUsage(device, previous, null);
+            grid.getTopology().removeOutstanding(device, permitId);
+        }
+        return previous;
+    }
+
+    private List<TrackedPermit> listOtherPermits(int device, String permitId) {
+        List<TrackedPermit> others = new ArrayList<>(permitsByDevice.get(device));
+        others.removeIf(other -> other.getPermit().id().equals(permitId));
+        return others;
+    }
+
+    /** Updates the quota and {@link #devicesInField} for the replacement of one permit of {@code device}. */
+    private void updateUsage(int device, @Nullable TrackedPermit previous, @Nullable TrackedPermit next) {
         boolean wasInField = previous != null && previous.isInField();
-        if (wasInField != tracked.isInField()) {
-            int station = model.getPointStation(command.device());
+        if (wasInField != (next != null && next.isInField())) {
+            int station = model.getPointStation(device);
             IntList devices = new IntArrayList(getDevicesInField(station));
             if (wasInField) {
-                devices.rem(command.device());
+                devices.rem(device);
             } else {
-                devices.add(command.device());
+                devices.add(device);
                 // The order determines that of events, and a snapshot does not store the order of dispatch.
                 devices.sort(null);
             }
             devicesInField.set(station, devices.isEmpty() ? null : devices);
         }
         if (previous != null) {
-            quota.removeElement(permit.holder(), estimateBytes(previous));
+            quota.removeElement(previous.getPermit().holder(), estimateBytes(previous));
         }
-        if (permit.state().isOutstanding() || tracked.isInField()) {
-            quota.addElement(permit.holder(), estimateBytes(tracked));
-            permits.putValue(tracked);
-            grid.getTopology().putOutstanding(tracked.toOutstanding(command));
-        } else {
-            if (previous != null && !previous.getPermit().state().isOutstanding()) {
-                devicesOfEndedCommands.add(permit.device());
-            }
-            permits.removeValue(permit.id());
-            grid.getTopology().removeOutstanding(command.device(), permit.id());
+        if (next != null) {
+            quota.addElement(next.getPermit().holder(), estimateBytes(next));
         }
     }
 

@@ -2,6 +2,7 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
@@ -21,17 +22,11 @@ public final class RecloseWindows {
     @SinceLevel(FORMAT_LEVEL)
     public record Window(String breaker, long endLogTimeMs) {}
 
-    /** Creates a table with those of {@code stored} that name a breaker of {@code grid}. */
+    /** Creates a table with the {@code stored} windows. */
     RecloseWindows(VersionedTopology grid, List<Window> stored) {
         this(grid, new TimedTable<>(Window::breaker, Window::endLogTimeMs));
-        for (Window window : stored) {
-            int point = grid.getModel().getPoints().findIndex(window.breaker());
-            if (point != IdIndex.ABSENT
-                    && grid.getModel().isSwitch(point)
-                    && grid.getModel().getSwitchKind(point) == SwitchKind.BREAKER) {
-                storeWindow(point, window.endLogTimeMs());
-            }
-        }
+        stored.forEach(window ->
+                storeWindow(grid.getModel().getPoints().requireIndex(window.breaker()), window.endLogTimeMs()));
     }
 
     private RecloseWindows(VersionedTopology grid, TimedTable<Window> windows) {
@@ -41,6 +36,25 @@ public final class RecloseWindows {
 
     RecloseWindows copy(VersionedTopology gridCopy) {
         return new RecloseWindows(gridCopy, windows.copy());
+    }
+
+    /** Returns the windows whose id names a breaker of {@code next}. It sets the flags of the new points only. */
+    RecloseWindows migrateWindows(VersionedTopology next, ModelMigration migration) {
+        RecloseWindows table = copy(next);
+        GridModel model = next.getModel();
+        migration.getChangedPoints().forEach(previousPoint -> {
+            String id = grid.getModel().getPoints().getId(previousPoint);
+            int point = model.getPoints().findIndex(id);
+            if (point == IdIndex.ABSENT || !model.isSwitch(point) || model.getSwitchKind(point) != SwitchKind.BREAKER) {
+                table.windows.removeValue(id);
+            }
+        });
+        migration
+                .getNewPoints()
+                .forEach(point -> next.getTopology()
+                        .setReclosing(
+                                point, table.windows.findValue(model.getPoints().getId(point)) != null));
+        return table;
     }
 
     List<Window> getWindows() {

@@ -79,23 +79,6 @@ public record StationStream(
                         : Math.min(ageMs, clockErrorMs + ageMs / TrackedPermit.CLOCK_RATE_DIVISOR));
     }
 
-    StationStream addClockError(long errorMs) {
-        return clockErrorMs == null
-                ? this
-                : new StationStream(
-                        coverage,
-                        epoch,
-                        sequence,
-                        lastDataMs,
-                        watermark,
-                        gateways,
-                        pendingDevices,
-                        activeGateway,
-                        clockErrorMs + errorMs,
-                        maxCommandDelayMs,
-                        problems);
-    }
-
     /** Returns the first log time at which the readings are too old. */
     long getStaleTimeMs() {
         return watermark == null ? Long.MIN_VALUE : watermark.logTimeMs() + StationLink.MAX_AGE_MS + 1;

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The reported value of each point and the stream of each station, from which the effective readings follow. */
 public final class StationTable {
@@ -57,11 +58,12 @@ public final class StationTable {
         nextStaleMs = original.nextStaleMs;
     }
 
-    private StationTable(VersionedTopology grid, List<StationStream> streams, byte[] reportedCodes, long logTimeMs) {
+    private StationTable(
+            VersionedTopology grid, List<StationStream> streams, PagedByteArray reportedCodes, long logTimeMs) {
         this.grid = grid;
         this.model = grid.getModel();
         this.streams = new StreamArray(streams);
-        this.reportedCodes = PagedByteArray.copyOf(reportedCodes);
+        this.reportedCodes = reportedCodes;
         statuses = new PagedObjectArray<>(streams.size());
         staleTimesMs = new PagedLongArray(streams.size());
         stationsWithPendingDevices = new PagedIntSet(streams.size());
@@ -82,41 +84,43 @@ public final class StationTable {
     /** Creates a table, and writes its effective readings to {@code grid} without changing section versions. */
     static StationTable loadTable(
             VersionedTopology grid, List<StationStream> streams, byte[] reportedCodes, long logTimeMs) {
-        StationTable table = new StationTable(grid, streams, reportedCodes, logTimeMs);
-        for (int point = 0; point < reportedCodes.length; point++) {
-            Reading reading = table.computeEffectiveReading(point);
-            if (reading != grid.getTopology().getReading(point)) {
-                grid.getTopology().setReading(point, reading);
-            }
-        }
+        StationTable table = new StationTable(grid, streams, PagedByteArray.copyOf(reportedCodes), logTimeMs);
+        IntStream.range(0, reportedCodes.length).forEach(table::loadReading);
         return table;
+    }
+
+    private void loadReading(int point) {
+        Reading reading = computeEffectiveReading(point);
+        if (reading != grid.getTopology().getReading(point)) {
+            grid.getTopology().setReading(point, reading);
+        }
     }
 
     StationTable copy(VersionedTopology gridCopy) {
         return new StationTable(this, gridCopy);
     }
 
-    /** Returns this table for another model. New points are unknown until their station's next snapshot. */
-    StationTable migrateTable(VersionedTopology next, ModelMigration migration, long logTimeMs) {
-        GridModel nextModel = next.getModel();
-        List<StationStream> nextStreams = new ArrayList<>();
-        byte[] nextCodes = new byte[nextModel.getPoints().size()];
-        for (int station = 0; station < nextModel.getStations().size(); station++) {
-            int previousStation =
-                    model.getStations().findIndex(nextModel.getStations().getId(station));
-            StationStream stream =
-                    previousStation == IdIndex.ABSENT ? StationStream.INITIAL : streams.getStream(previousStation);
-            for (int point : nextModel.getStationPoints(station)) {
-                int previousPoint = migration.getPreviousPoint(point);
-                if (previousPoint != IdIndex.ABSENT) {
-                    nextCodes[point] = reportedCodes.get(previousPoint);
-                } else if (stream.coverage() == StationStream.Coverage.COMPLETE) {
-                    stream = stream.withCoverage(StationStream.Coverage.PARTIAL);
-                }
+    /**
+     * Returns this table, which is the migration of {@code base}, with the values of {@code current}. Both have the previous
+     * model. It sets the readings of the new points only, which are unknown until their station's next snapshot.
+     */
+    StationTable migrateChanges(
+            StationTable current, @Nullable StationTable base, ModelMigration migration, long logTimeMs) {
+        current.reportedCodes.forEachDifference(base == null ? null : base.reportedCodes, point -> {
+            if (migration.getNextPoint(point) != IdIndex.ABSENT) {
+                reportedCodes.set(migration.getNextPoint(point), current.reportedCodes.get(point));
             }
-            nextStreams.add(stream);
+        });
+        List<StationStream> nextStreams = new ArrayList<>(streams.size());
+        for (int station = 0; station < streams.size(); station++) {
+            int previous = migration.getPreviousStation(station);
+            StationStream stream = previous == IdIndex.ABSENT ? StationStream.INITIAL : current.getStream(previous);
+            boolean isPartial = migration.hasNewPoints(station) && stream.coverage() == StationStream.Coverage.COMPLETE;
+            nextStreams.add(isPartial ? stream.withCoverage(StationStream.Coverage.PARTIAL) : stream);
         }
-        return loadTable(next, nextStreams, nextCodes, logTimeMs);
+        StationTable table = new StationTable(grid, nextStreams, reportedCodes, logTimeMs);
+        migration.getNewPoints().forEach(table::loadReading);
+        return table;
     }
 
     public StationStream getStream(int station) {
@@ -233,7 +237,7 @@ public final class StationTable {
 
     /** Records that log time may have advanced by {@code errorMs} more than the stations' clocks. */
     void addClockError(long errorMs) {
-        streams.replaceAll(stream -> stream.addClockError(errorMs));
+        streams.addClockError(errorMs);
     }
 
     void applyUpgrade() {

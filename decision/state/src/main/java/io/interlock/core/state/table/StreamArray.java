@@ -154,6 +154,16 @@ final class StreamArray {
         presentFields.set(station, (byte) fields);
     }
 
+    /** Adds {@code errorMs} to each {@link StationStream#clockErrorMs} that is present. */
+    void addClockError(long errorMs) {
+        for (int station = 0; station < stationCount; station++) {
+            if (hasField(station, CLOCK_ERROR_MS)) {
+                int index = FIELD_COUNT * station + CLOCK_ERROR_MS;
+                numbers.set(index, numbers.get(index) + errorMs);
+            }
+        }
+    }
+
     void replaceAll(UnaryOperator<StationStream> operator) {
         for (int station = 0; station < stationCount; station++) {
             setStream(station, operator.apply(getStream(station)));

@@ -9,6 +9,7 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.storage.PagedIntSet;
 import io.interlock.core.kernel.storage.PagedListMap;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -31,6 +32,10 @@ public final class TagTable {
     private final PagedListMap<Tag> tagsByDevice;
     private final PagedListMap<Tag> holdsBySection;
     private final PagedListMap<Tag> earthsBySection;
+
+    /** The sections with a tag that lacks one of their stations. */
+    private final PagedIntSet sectionsToExtend;
+
     private OrderedPMap<String, Tag> tags = OrderedPMap.empty();
     private PMap<String, Integer> earthCountsByOwner = HashTreePMap.empty();
     private Quota quota = new Quota(LIMITS);
@@ -40,6 +45,7 @@ public final class TagTable {
         tagsByDevice = new PagedListMap<>(grid.getModel().getSwitchCount());
         holdsBySection = new PagedListMap<>(grid.getModel().getSectionCount());
         earthsBySection = new PagedListMap<>(grid.getModel().getSectionCount());
+        sectionsToExtend = new PagedIntSet(grid.getModel().getSectionCount());
     }
 
     private TagTable(TagTable original, VersionedTopology gridCopy) {
@@ -47,6 +53,7 @@ public final class TagTable {
         tagsByDevice = original.tagsByDevice.copy();
         holdsBySection = original.holdsBySection.copy();
         earthsBySection = original.earthsBySection.copy();
+        sectionsToExtend = original.sectionsToExtend.copy();
         tags = original.tags;
         earthCountsByOwner = original.earthCountsByOwner;
         quota = original.quota.copy();
@@ -56,73 +63,49 @@ public final class TagTable {
         return new TagTable(this, gridCopy);
     }
 
-    /** Returns this table for another model. Only the tags near a change are looked up by their ids. */
-    TagTable migrateTable(VersionedTopology next, ModelMigration migration) {
-        TagTable table = new TagTable(next);
-        table.tags = tags;
-        table.earthCountsByOwner = earthCountsByOwner;
-        table.quota = quota.copy();
-        List<Tag> unmapped = new ArrayList<>();
-        tagsByDevice.forEach((device, deviceTags) -> {
-            int nextDevice = migration.getNextPoint(device);
-            if (nextDevice == IdIndex.ABSENT) {
-                unmapped.addAll(deviceTags);
-            } else {
-                table.tagsByDevice.put(nextDevice, deviceTags);
-                next.getTopology().setTagged(nextDevice, true);
+    /** Gives this table, which is the migration of {@code base}, the tags of {@code current}. Both have the previous model. */
+    void migrateChanges(TagTable current, @Nullable TagTable base) {
+        tags = current.tags;
+        earthCountsByOwner = current.earthCountsByOwner;
+        quota = current.quota.copy();
+        migrateIndex(current.tagsByDevice, base == null ? null : base.tagsByDevice);
+        migrateIndex(current.holdsBySection, base == null ? null : base.holdsBySection);
+        migrateIndex(current.earthsBySection, base == null ? null : base.earthsBySection);
+    }
+
+    private void migrateIndex(PagedListMap<Tag> current, @Nullable PagedListMap<Tag> base) {
+        current.forEachDifference(base, key -> {
+            if (base != null) {
+                base.get(key).forEach(tag -> indexTag(tag, false));
             }
+            current.get(key).forEach(tag -> indexTag(tag, true));
         });
-        holdsBySection.forEach((section, holds) -> {
-            if (migration.isNearChange(section)) {
-                unmapped.addAll(holds);
-            } else {
-                int nextSection = migration.getNextSection(section);
-                table.holdsBySection.put(nextSection, holds);
-                next.getTopology().setHolds(nextSection, grid.getTopology().getHolds(section));
-            }
-        });
-        earthsBySection.forEach((section, earths) -> unmapped.addAll(earths));
-        unmapped.forEach(table::indexTag);
-        return table;
     }
 
     /** Adds to each tag the stations that model updates have added to its section. The first one, which has its alarm, stays. */
     public void extendTags(Transaction transaction) {
-        GridModel model = grid.getModel();
         List<Tag> extended = new ArrayList<>();
-        for (PagedListMap<Tag> index : List.of(holdsBySection, earthsBySection)) {
-            index.forEach((section, sectionTags) -> {
-                List<String> stations = model.getSectionNodes(section)
-                        .intStream()
-                        .mapToObj(node -> model.getNode(node).station())
-                        .toList();
-                sectionTags.stream()
-                        .filter(tag -> !tag.stations().containsAll(stations))
-                        .forEach(tag -> extended.add(tag.withAddedStations(stations)));
-            });
-        }
+        sectionsToExtend.listElements().forEach(section -> {
+            List<String> stations = listStations(section);
+            streamSectionTags(section)
+                    .filter(tag -> !tag.stations().containsAll(stations))
+                    .forEach(tag -> extended.add(tag.withAddedStations(stations)));
+        });
         extended.sort(Comparator.comparing(Tag::id));
         extended.forEach(tag -> applyTag(tag, transaction));
     }
 
     /** Returns the tags that {@code migration} could move, ordered by id. */
     public List<Tag> listTagsNearChanges(ModelMigration migration) {
-
-        List<Tag> found = new ArrayList<>();
-        tagsByDevice.forEach((device, deviceTags) -> {
-            if (!migration.isSameEquipment(device)) {
-                found.addAll(deviceTags);
-            }
-        });
-        for (PagedListMap<Tag> index : List.of(holdsBySection, earthsBySection)) {
-            index.forEach((section, sectionTags) -> {
-                if (migration.isNearChange(section) || migration.findLostEquipmentOfSection(section) != null) {
-                    found.addAll(sectionTags);
-                }
-            });
-        }
-        found.sort(Comparator.comparing(Tag::id));
-        return found;
+        return Stream.concat(
+                        migration
+                                .getChangedPoints()
+                                .intStream()
+                                .mapToObj(tagsByDevice::get)
+                                .flatMap(List::stream),
+                        migration.streamAffectedSections().boxed().flatMap(this::streamSectionTags))
+                .sorted(Comparator.comparing(Tag::id))
+                .toList();
     }
 
     /** Returns the switch or node that {@code tag} is on in {@code model}, or {@link IdIndex#ABSENT}. */
@@ -189,19 +172,31 @@ public final class TagTable {
     void storeTag(Tag tag) {
         updateUsage(tags.get(tag.id()), tag);
         tags = tag.owners().isEmpty() ? tags.minus(tag.id()) : tags.plus(tag.id(), tag);
-        indexTag(tag);
+        indexTag(tag, !tag.owners().isEmpty());
     }
 
-    private void indexTag(Tag tag) {
+    private Stream<Tag> streamSectionTags(int section) {
+        return Stream.concat(holdsBySection.get(section).stream(), earthsBySection.get(section).stream());
+    }
+
+    private List<String> listStations(int section) {
+        GridModel model = grid.getModel();
+        return model.getSectionNodes(section)
+                .intStream()
+                .mapToObj(node -> model.getNode(node).station())
+                .toList();
+    }
+
+    private void indexTag(Tag tag, boolean isPresent) {
         int target = findTarget(tag, grid.getCompiledModel());
         switch (tag.kind()) {
             case DO_NOT_OPERATE -> {
-                updateIndex(tagsByDevice, target, tag);
+                updateIndex(tagsByDevice, target, tag, isPresent);
                 grid.getTopology().setTagged(target, tagsByDevice.containsKey(target));
             }
             case HOLD -> {
                 int section = grid.getModel().getNodeSection(target);
-                updateIndex(holdsBySection, section, tag);
+                updateIndex(holdsBySection, section, tag, isPresent);
                 grid.getTopology()
                         .setHolds(
                                 section,
@@ -210,13 +205,21 @@ public final class TagTable {
                                         .toList());
             }
             case PORTABLE_EARTH -> {
-                updateIndex(earthsBySection, grid.getModel().getNodeSection(target), tag);
-                if (tag.owners().isEmpty()) {
+                updateIndex(earthsBySection, grid.getModel().getNodeSection(target), tag, isPresent);
+                if (!isPresent) {
                     grid.getTopology().removePortableEarth(target, tag.id());
                 } else {
                     grid.getTopology().addPortableEarth(target, tag.id());
                 }
             }
+        }
+        if (tag.kind() != TagKind.DO_NOT_OPERATE) {
+            int section = grid.getModel().getNodeSection(target);
+            List<String> stations = listStations(section);
+            sectionsToExtend.set(
+                    section,
+                    streamSectionTags(section)
+                            .anyMatch(other -> !other.stations().containsAll(stations)));
         }
     }
 
@@ -247,10 +250,10 @@ public final class TagTable {
                 earth.owners().isEmpty() ? null : message);
     }
 
-    private static void updateIndex(PagedListMap<Tag> index, int key, Tag tag) {
+    private static void updateIndex(PagedListMap<Tag> index, int key, Tag tag, boolean isPresent) {
         List<Tag> indexed = Stream.concat(
-                        index.get(key).stream().filter(other -> !other.id().equals(tag.id())), Stream.of(tag))
-                .filter(other -> !other.owners().isEmpty())
+                        index.get(key).stream().filter(other -> !other.id().equals(tag.id())),
+                        isPresent ? Stream.of(tag) : Stream.<Tag>empty())
                 .sorted(Comparator.comparing(Tag::id))
                 .toList();
         index.put(key, indexed);

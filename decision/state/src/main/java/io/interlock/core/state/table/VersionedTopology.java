@@ -12,6 +12,8 @@ import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.prover.topology.TopologyVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The topology that the rules read, with the network version of the last change to each section. */
@@ -57,23 +59,36 @@ public final class VersionedTopology {
         return new VersionedTopology(compiled, sectionVersions.copy(), context, null);
     }
 
-    /** Returns a topology of {@code next}, with readings yet to be set, in which only new and changed sections have {@code version}. */
-    VersionedTopology migrateVersions(CompiledModel next, ModelMigration migration, long version) {
-        long[] versions = new long[next.getGrid().getSectionCount()];
-        for (int section = 0; section < versions.length; section++) {
-            int previous = migration.getPreviousSection(section);
-            versions[section] = previous == IdIndex.ABSENT ? version : sectionVersions.get(previous);
-        }
-        TopologyState nextTopology = migration.createTopology();
-        for (RetainedReading retained : listRetainedReadings()) {
-            int point = migration.getNextPoint(retained.point());
-            if (point != IdIndex.ABSENT) {
-                nextTopology
-                        .getRetainedReadings()
-                        .addEntry(new RetainedReading(point, retained.reading(), retained.lossVersion()));
+    /** Returns a usable copy of this published version, to replace {@code predecessor}, which stays usable. */
+    VersionedTopology openSuccessor(VersionedTopology predecessor) {
+        TopologyState context = predecessor.getTopology().createSuccessor(requireNonNull(publishedTopology));
+        return new VersionedTopology(compiled, sectionVersions.copy(), context, null);
+    }
+
+    /**
+     * Takes the readings and section versions in which {@code current} differs from the published {@code base}. Both have the
+     * previous model. New and changed sections get {@code version}.
+     */
+    void migrateChanges(
+            VersionedTopology current, @Nullable VersionedTopology base, ModelMigration migration, long version) {
+        current.sectionVersions.forEachDifference(base == null ? null : base.sectionVersions, section -> {
+            if (migration.getNextSection(section) != IdIndex.ABSENT) {
+                sectionVersions.set(migration.getNextSection(section), current.getSectionVersion(section));
             }
+        });
+        migration.getNewSections().forEach(section -> sectionVersions.set(section, version));
+
+        int pointCount = current.model.getPoints().size();
+        IntConsumer copyReadings = key -> {
+            if (key < pointCount && migration.getNextPoint(key) != IdIndex.ABSENT) {
+                getTopology().copyReadings(migration.getNextPoint(key), current.getTopology(), key);
+            }
+        };
+        if (base == null) {
+            IntStream.range(0, pointCount).forEach(copyReadings);
+        } else {
+            requireNonNull(base.publishedTopology).forEachDifferentKey(current.getTopology(), copyReadings);
         }
-        return new VersionedTopology(next, PagedLongArray.copyOf(versions), nextTopology, null);
     }
 
     public CompiledModel getCompiledModel() {

@@ -1,0 +1,60 @@
+package io.interlock.replica.commit;
+
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.state.AppliedEntry;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ModelCache;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the migration to each proposed model close to the committed state, so that the activation applies only a small
+ * difference. Used on the thread of that state.
+ */
+final class ActivationPreparer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ActivationPreparer.class);
+    private static final long INTERVAL_MS = 1_000;
+
+    private final ModelCache models;
+    private final Executor executor;
+    private final AtomicBoolean isRunning = new AtomicBoolean();
+    private long lastLogTimeMs;
+
+    ActivationPreparer(ModelCache models, Executor executor) {
+        this.models = models;
+        this.executor = executor;
+    }
+
+    /** Takes each committed entry, and the {@code state} after it. */
+    void handleEntry(AppliedEntry applied, InterlockState state) {
+        if (applied.effects().proposedModel() == null && Math.abs(state.getLogTimeMs() - lastLogTimeMs) < INTERVAL_MS) {
+            return;
+        }
+        lastLogTimeMs = state.getLogTimeMs();
+        List<EncodedModel> proposed = state.getProposedModels();
+        models.retainPreparations(proposed);
+        if (!proposed.isEmpty() && isRunning.compareAndSet(false, true)) {
+            executor.execute(() -> {
+                try {
+                    prepareProposedModels(applied.successor().openState());
+                } finally {
+                    isRunning.set(false);
+                }
+            });
+        }
+    }
+
+    static void prepareProposedModels(InterlockState state) {
+        for (EncodedModel model : state.getProposedModels()) {
+            try {
+                var unused = state.prepareActivation(model);
+            } catch (RuntimeException e) {
+                // The model lacks a device or tag that is now in use. Until that ends, its approval is rejected too.
+                LOGGER.debug("Cannot prepare the activation of model {}", model.hash(), e);
+            }
+        }
+    }
+}
