@@ -110,6 +110,9 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Nullable
     Integer leaderTimeoutMs;
 
+    @Option(names = "--site-round-trip-ms", description = "As for up, but clients reach every replica without a delay.")
+    int siteRoundTripMs;
+
     @Option(
             names = "--patch",
             description = "A directory of classes that precede those of the service, to plant a bug.")
@@ -187,6 +190,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 iec104Behaviors,
                 updateRate,
                 leaderTimeoutMs,
+                siteRoundTripMs,
                 stepsClocks,
                 patchDirectory);
         try (ProxiedCluster cluster = new ProxiedCluster(directory.resolve("cluster"), settings)) {

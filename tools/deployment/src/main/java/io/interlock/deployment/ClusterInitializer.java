@@ -67,6 +67,7 @@ public final class ClusterInitializer {
             editConfiguration(
                     directory.getReplicaFile(replica),
                     configuration -> configuration
+                            .putNull("peerListenAddress")
                             .putPOJO("peers", mapAddresses(Host::getPeerAddress))
                             .put("gatewayAddress", replica.getLinkAddress())
                             .withObjectProperty("http")

@@ -36,12 +36,15 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
     private final List<String> jvmOptions;
     private final List<String> simulatedStations;
+    private final ProxyNetwork network;
+    private final Map<String, String> proxyUrlByReplica = new LinkedHashMap<>();
     private boolean isClosed;
 
     private LocalCluster(LocalClusterOptions options, PortAllocator ports, DirectoryLock lock) {
         this.options = options;
         this.lock = lock;
         this.ports = ports;
+        network = new ProxyNetwork(options.siteRoundTripMs);
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
         boolean hasShadowOrProxy = options.isShadow || options.hasScadaProxy;
@@ -82,6 +85,9 @@ public final class LocalCluster implements AutoCloseable {
         deleteClusterFile();
         field = new SimulatedField(directory, deployment, model);
         Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings, iec104);
+        if (options.siteRoundTripMs > 0) {
+            addSiteProxies(deployment);
+        }
         deployment.replicas().forEach(host -> startChild(host.id(), "replica", directory.getReplicaFile(host)));
         deployment.gateways().forEach(host -> startChild(host.id(), "gateway", directory.getGatewayFile(host)));
         simulatorFiles.forEach((name, file) -> startChild(name, "simulate", file));
@@ -106,6 +112,23 @@ public final class LocalCluster implements AutoCloseable {
         } catch (RuntimeException e) {
             cleanup.run();
             throw e;
+        }
+    }
+
+    /** Each start first restores the direct addresses, so the sites are not stored with the cluster. */
+    private void addSiteProxies(Deployment deployment) {
+        ProxiedLinks links = new ProxiedLinks(network, ports, deployment.replicas());
+        for (Deployment.Host replica : deployment.replicas()) {
+            proxyUrlByReplica.put(replica.id(), deployment.getUrl(replica).replace(replica.getHttpAddress(), links.addClientProxy(replica)));
+        }
+        for (Deployment.Host replica : deployment.replicas()) {
+            ClusterInitializer.editConfiguration(directory.getReplicaFile(replica), configuration -> {
+                links.configureReplica(replica, configuration);
+                configuration.withObjectProperty("http").putPOJO("peerUrls", List.copyOf(proxyUrlByReplica.values()));
+            });
+        }
+        for (Deployment.Host gateway : deployment.gateways()) {
+            ClusterInitializer.editConfiguration(directory.getGatewayFile(gateway), configuration -> links.configureGateway(gateway, configuration));
         }
     }
 
@@ -155,7 +178,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ClusterFile getClusterFile() {
-        return field.createClusterFile(name -> getProcess(name).getPid());
+        return field.createClusterFile(name -> getProcess(name).getPid(), proxyUrlByReplica);
     }
 
     /** Returns the processes by name: {@code r1}, {@code g1}, {@code simulator}, {@code stations1} and so on. */
@@ -177,6 +200,7 @@ public final class LocalCluster implements AutoCloseable {
             isClosed = true;
             deleteClusterFile();
             processes.values().stream().map(ChildProcess::stop).toList().forEach(CompletableFuture::join);
+            network.close();
             ports.close();
             lock.close();
         }

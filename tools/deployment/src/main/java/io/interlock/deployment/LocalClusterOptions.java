@@ -1,5 +1,6 @@
 package io.interlock.deployment;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.simulator.iec104.BehaviorSelection;
 import java.nio.file.Path;
 import java.util.List;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The builder of the settings of a {@link LocalCluster}. */
 public final class LocalClusterOptions {
+    private static final int MAX_SITE_ROUND_TRIP_MS = 200;
+
     final Path modelFile;
     final Path directory;
 
@@ -22,6 +25,7 @@ public final class LocalClusterOptions {
     @Nullable
     Integer leaderTimeoutMs;
 
+    int siteRoundTripMs;
     int updateRate;
     int stationsPerProcess = SimulatedField.Settings.DEFAULT_STATIONS_PER_PROCESS;
     int iec104StationCount;
@@ -60,6 +64,15 @@ public final class LocalClusterOptions {
 
     public LocalClusterOptions withLeaderTimeoutMs(@Nullable Integer timeoutMs) {
         leaderTimeoutMs = timeoutMs;
+        return this;
+    }
+
+    /** Spreads the cluster over three simulated sites, unless {@code roundTripMs} is 0. */
+    public LocalClusterOptions withSiteRoundTripMs(int roundTripMs) {
+        if (roundTripMs < 0 || roundTripMs > MAX_SITE_ROUND_TRIP_MS) {
+            throw new InvalidInputException("--site-round-trip-ms is %d, expected 0 to %d".formatted(roundTripMs, MAX_SITE_ROUND_TRIP_MS));
+        }
+        siteRoundTripMs = roundTripMs;
         return this;
     }
 

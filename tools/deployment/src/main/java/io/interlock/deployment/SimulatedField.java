@@ -120,6 +120,10 @@ public final class SimulatedField {
 
     /** Returns the content of {@code cluster.json}. {@code pidLookup} maps a replica or gateway id to its process id. */
     public ClusterFile createClusterFile(ToLongFunction<String> pidLookup) {
+        return createClusterFile(pidLookup, Map.of());
+    }
+
+    ClusterFile createClusterFile(ToLongFunction<String> pidLookup, Map<String, String> proxyUrlByReplica) {
         Map<String, ClusterFile.User> users = new LinkedHashMap<>();
         tokens.users().forEach((name, token) -> users.put(name, new ClusterFile.User(token)));
         Path caCertificate = directory
@@ -129,7 +133,7 @@ public final class SimulatedField {
         return new ClusterFile(
                 deployment.replicas().stream()
                         .map(host -> new ClusterFile.Replica(
-                                host.id(), deployment.getUrl(host), pidLookup.applyAsLong(host.id())))
+                                host.id(), proxyUrlByReplica.getOrDefault(host.id(), deployment.getUrl(host)), pidLookup.applyAsLong(host.id())))
                         .toList(),
                 deployment.gateways().stream()
                         .map(host -> new ClusterFile.Gateway(

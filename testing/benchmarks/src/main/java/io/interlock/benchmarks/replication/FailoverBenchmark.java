@@ -5,7 +5,6 @@ import io.interlock.client.InterlockClient;
 import io.interlock.client.ServiceStatus;
 import io.interlock.faultharness.cluster.ClusterSettings;
 import io.interlock.faultharness.cluster.ProxiedCluster;
-import io.interlock.faultharness.cluster.ProxyNetwork;
 import io.interlock.protocol.codec.Json;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchSettings;
@@ -83,6 +82,9 @@ public final class FailoverBenchmark implements Callable<Integer> {
     @Nullable
     Integer leaderTimeoutMs;
 
+    @Option(names = "--site-round-trip-ms", description = "As for up, but the client reaches every replica without a delay.")
+    int siteRoundTripMs;
+
     private final Queue<TimedExchange> exchanges = new ConcurrentLinkedQueue<>();
     private long observationStartNs = System.nanoTime();
 
@@ -101,6 +103,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                 List.of(),
                 BenchSettings.STORM_UPDATE_RATE,
                 leaderTimeoutMs,
+                siteRoundTripMs,
                 false,
                 null);
         try (ProxiedCluster cluster = new ProxiedCluster(Files.createDirectory(directory), settings)) {
@@ -173,8 +176,8 @@ public final class FailoverBenchmark implements Callable<Integer> {
             case TERMINATE -> cluster.getProcess(target).terminate();
             case CUT_OFF -> {
                 for (List<String> others : List.of(cluster.listReplicas(), ProxiedCluster.GATEWAYS)) {
-                    cluster.getNetwork().setDelay(List.of(target), others, ProxyNetwork.BLOCKED_MS);
-                    cluster.getNetwork().setDelay(others, List.of(target), ProxyNetwork.BLOCKED_MS);
+                    cluster.setDelay(List.of(target), others, ProxiedCluster.BLOCKED_MS);
+                    cluster.setDelay(others, List.of(target), ProxiedCluster.BLOCKED_MS);
                 }
             }
         }
@@ -185,7 +188,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
             case KILL, KILL_GATEWAY, KILL_ALL_REPLICAS, TERMINATE ->
                 cluster.getProcess(target).start();
             case PAUSE -> cluster.getProcess(target).resume();
-            case CUT_OFF -> cluster.getNetwork().healLinks(false);
+            case CUT_OFF -> cluster.healLinks(false);
         }
     }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The size of a {@link ProxiedCluster}.
  *
  * @param leaderTimeoutMs null for the default of {@code up}
+ * @param siteRoundTripMs the delay between three sites of replicas and gateways; 0 for one site
  * @param hasOwnClocks whether each process runs under libfaketime
  * @param patchDirectory classes that replace those of the service, or null
  */
@@ -20,5 +21,6 @@ public record ClusterSettings(
         List<String> iec104Behaviors,
         int updateRate,
         @Nullable Integer leaderTimeoutMs,
+        int siteRoundTripMs,
         boolean hasOwnClocks,
         @Nullable Path patchDirectory) {}

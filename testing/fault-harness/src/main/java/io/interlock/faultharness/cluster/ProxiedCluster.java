@@ -1,5 +1,8 @@
 package io.interlock.faultharness.cluster;
 
+import java.util.concurrent.TimeUnit;
+import io.interlock.deployment.ProxiedLinks;
+import io.interlock.deployment.ProxyNetwork;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -41,13 +44,17 @@ import java.util.stream.IntStream;
  * except HTTP, passes through the {@link ProxyNetwork}.
  */
 public final class ProxiedCluster implements AutoCloseable {
+    /** The delay of a blocked direction. */
+    public static final long BLOCKED_MS = TimeUnit.DAYS.toMillis(1);
+
     public static final String SIMULATOR = "simulator";
     public static final List<String> GATEWAYS = List.of("g1", "g2");
     /** Far below the default, so that faults meet snapshots and log compaction. */
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 5_000;
 
     private final PortAllocator ports = new PortAllocator();
-    private final ProxyNetwork network = new ProxyNetwork();
+    private final ProxyNetwork network;
+    private final ProxiedLinks links;
     private final Map<String, Host> replicas = new LinkedHashMap<>();
     private final Map<String, ServiceProcess> processes = new LinkedHashMap<>();
     private final ClusterSettings settings;
@@ -61,6 +68,8 @@ public final class ProxiedCluster implements AutoCloseable {
         aotCache = new AotCache(directory.root().resolve("services.aot"));
         IntStream.rangeClosed(1, settings.replicaCount() + 1)
                 .forEach(number -> replicas.put("r" + number, createHost("r" + number)));
+        network = new ProxyNetwork(settings.siteRoundTripMs());
+        links = new ProxiedLinks(network, ports, replicas.values());
         deployment = new Deployment(
                 Deployment.FORMAT,
                 replicas.values().stream().limit(settings.replicaCount()).toList(),
@@ -70,9 +79,8 @@ public final class ProxiedCluster implements AutoCloseable {
                 LocalDeployment.selectLeaderTimeoutMs(settings.leaderTimeoutMs()));
     }
 
-    /** The extra port is where a replica really accepts its peers. Its registered peer address stays unbound. */
     private Host createHost(String id) {
-        return new Host(id, "127.0.0.1", ports.allocatePorts(Host.PORT_COUNT + 1));
+        return new Host(id, "127.0.0.1", ports.allocatePorts(Host.PORT_COUNT));
     }
 
     /** Starts the processes without waiting for them, and returns the path of {@code cluster.json}. */
@@ -138,18 +146,9 @@ public final class ProxiedCluster implements AutoCloseable {
         ObjectNode configuration = JsonFiles.readObject(file)
                 .put("id", replica.id())
                 .put("gatewayAddress", replica.getLinkAddress())
-                .put("peerListenAddress", replica.hostName() + ":" + (replica.basePort() + Host.PORT_COUNT))
                 .put("snapshotIntervalEntries", SNAPSHOT_INTERVAL_ENTRIES);
         configuration.withObjectProperty("http").put("address", replica.getHttpAddress());
-        for (Host peer : replicas.values()) {
-            configuration
-                    .withObjectProperty("peers")
-                    .put(
-                            peer.id(),
-                            peer.equals(replica)
-                                    ? replica.getPeerAddress()
-                                    : addProxy(replica, peer, peer.basePort() + Host.PORT_COUNT));
-        }
+        links.configureReplica(replica, configuration);
         JsonFiles.writeObject(file, configuration);
         addProcess(replica.id(), "replica", file);
     }
@@ -157,24 +156,9 @@ public final class ProxiedCluster implements AutoCloseable {
     private void addGateway(Host gateway) throws IOException {
         Path file = directory.getGatewayFile(gateway);
         ObjectNode configuration = JsonFiles.readObject(file);
-        for (Host replica : replicas.values()) {
-            configuration
-                    .withObjectProperty("replicas")
-                    .put(
-                            replica.id(),
-                            addProxy(
-                                    gateway,
-                                    replica,
-                                    Addresses.parse(replica.getLinkAddress()).getPort()));
-        }
+        links.configureGateway(gateway, configuration);
         JsonFiles.writeObject(file, configuration);
         addProcess(gateway.id(), "gateway", file);
-    }
-
-    private String addProxy(Host client, Host server, int serverPort) throws IOException {
-        int port = ports.allocatePorts(1);
-        network.addProxy(client.id(), server.id(), port, serverPort);
-        return server.hostName() + ":" + port;
     }
 
     private void addProcess(String name, String command, Path configurationFile) throws IOException {
@@ -202,8 +186,14 @@ public final class ProxiedCluster implements AutoCloseable {
         return List.copyOf(replicas.keySet());
     }
 
-    public ProxyNetwork getNetwork() {
-        return network;
+    /** See {@link ProxyNetwork#setDelay}. */
+    public void setDelay(List<String> senders, List<String> receivers, long delayMs) {
+        network.setDelay(senders, receivers, delayMs);
+    }
+
+    /** See {@link ProxyNetwork#healLinks}. */
+    public void healLinks(boolean dropsConnections) {
+        network.healLinks(dropsConnections);
     }
 
     public ReplicaDisk getDisk(String replica) {

@@ -1,7 +1,6 @@
 package io.interlock.faultharness.injection;
 
 import io.interlock.faultharness.cluster.ProxiedCluster;
-import io.interlock.faultharness.cluster.ProxyNetwork;
 import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
@@ -37,22 +36,22 @@ record NetworkFaults(FaultContext context) {
 
     /** Delivers commands to the gateways after their deadline. */
     String holdDispatches() {
-        getNetwork().setDelay(context.listMembers(), ProxiedCluster.GATEWAYS, ProxyNetwork.BLOCKED_MS);
+        context.getCluster().setDelay(context.listMembers(), ProxiedCluster.GATEWAYS, ProxiedCluster.BLOCKED_MS);
         Timing.sleepMs(LONG_FAULT_MS);
-        getNetwork().healLinks(false);
+        context.getCluster().healLinks(false);
         return "for " + LONG_FAULT_MS + " ms";
     }
 
     /** Builds a backlog behind the gateways, where the stations' links look healthy. */
     String delayTelemetry() {
-        getNetwork().setDelay(ProxiedCluster.GATEWAYS, context.listMembers(), TELEMETRY_DELAY_MS);
+        context.getCluster().setDelay(ProxiedCluster.GATEWAYS, context.listMembers(), TELEMETRY_DELAY_MS);
         long startNs = System.nanoTime();
         Timing.sleepMs(LONG_FAULT_MS);
         context.shared()
                 .recorder()
                 .addObservation(
                         new RecordedObservation.TelemetryDelay(null, startNs, System.nanoTime(), TELEMETRY_DELAY_MS));
-        getNetwork().healLinks(false);
+        context.getCluster().healLinks(false);
         return "by " + TELEMETRY_DELAY_MS + " ms";
     }
 
@@ -60,28 +59,24 @@ record NetworkFaults(FaultContext context) {
     String delayScadaExecutes() {
         context.workload().runBetweenSelectAndExecute(() -> {
             for (long delayMs = DELAY_STEP_MS; delayMs <= TELEMETRY_DELAY_MS; delayMs += DELAY_STEP_MS) {
-                getNetwork().setDelay(ProxiedCluster.GATEWAYS, context.listMembers(), delayMs);
+                context.getCluster().setDelay(ProxiedCluster.GATEWAYS, context.listMembers(), delayMs);
                 Timing.sleepMs(2 * DELAY_STEP_MS);
             }
         });
         Timing.sleepMs(TELEMETRY_DELAY_MS / 2);
-        getNetwork().healLinks(false);
+        context.getCluster().healLinks(false);
         return "by " + TELEMETRY_DELAY_MS + " ms";
     }
 
     private String partitionGroups(List<String> first, List<String> second) {
-        getNetwork().setDelay(second, first, ProxyNetwork.BLOCKED_MS);
+        context.getCluster().setDelay(second, first, ProxiedCluster.BLOCKED_MS);
         return blockTraffic(first, second) + " and back";
     }
 
     private String blockTraffic(List<String> senders, List<String> receivers) {
-        getNetwork().setDelay(senders, receivers, ProxyNetwork.BLOCKED_MS);
+        context.getCluster().setDelay(senders, receivers, ProxiedCluster.BLOCKED_MS);
         context.holdFault();
-        getNetwork().healLinks(context.random().nextBoolean());
+        context.getCluster().healLinks(context.random().nextBoolean());
         return senders + " to " + receivers;
-    }
-
-    private ProxyNetwork getNetwork() {
-        return context.getCluster().getNetwork();
     }
 }

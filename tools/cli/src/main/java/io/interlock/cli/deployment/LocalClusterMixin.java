@@ -35,6 +35,12 @@ public final class LocalClusterMixin {
             description = "Makes simulated IEC 104 stations imitate a real RTU, for example HIDDEN_TRAVEL, or mixed.")
     List<String> iec104Behaviors = new ArrayList<>();
 
+    @Option(
+            names = "--site-round-trip-ms",
+            paramLabel = "MS",
+            description = "Simulates three sites this far apart: r1, r4, g1 and the clients; r2, r5 and g2; and r3. Default: one site.")
+    int siteRoundTripMs;
+
     @Option(names = "--https", description = "Serve the API over HTTPS. Cluster links always use TLS.")
     boolean isHttps;
 
@@ -52,6 +58,7 @@ public final class LocalClusterMixin {
                 .withIec104Stations(
                         iec104Stations.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(iec104Stations))
                 .withIec104Behaviors(iec104Behaviors)
+                .withSiteRoundTripMs(siteRoundTripMs)
                 .withHttps(isHttps);
     }
 }

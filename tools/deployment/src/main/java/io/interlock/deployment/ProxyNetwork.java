@@ -1,6 +1,6 @@
-package io.interlock.faultharness.cluster;
+package io.interlock.deployment;
 
-import io.interlock.faultharness.recording.Timing;
+import java.util.concurrent.locks.LockSupport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,13 +17,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Loopback TCP proxies between named processes. Each direction between two processes can be delayed or blocked. A
- * blocked direction holds its bytes and its end of stream, as TCP does across a partition.
+ * Loopback TCP proxies between named processes. Each direction between two processes can be delayed. A very long
+ * delay holds its bytes and its end of stream, as TCP does across a partition. Processes at different
+ * sites also have a permanent delay between them.
  */
 public final class ProxyNetwork implements AutoCloseable {
-    /** The delay of a blocked direction. */
-    public static final long BLOCKED_MS = TimeUnit.DAYS.toMillis(1);
-
+    private static final long DELAY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int SITE_COUNT = 3;
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int MAX_QUEUED_CHUNKS = 2_048;
 
@@ -36,9 +36,21 @@ public final class ProxyNetwork implements AutoCloseable {
     private final Map<Socket, Direction> sockets = new ConcurrentHashMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
 
+    private final long siteDelayNs;
+
+    /** Each process name must end with a number: 1 and 4 are at the first site, 2 and 5 at the second, and 3 at the third. */
+    public ProxyNetwork(int siteRoundTripMs) {
+        siteDelayNs = TimeUnit.MILLISECONDS.toNanos(siteRoundTripMs) / 2;
+    }
+
     /** Forwards connections of {@code client} from {@code port} to {@code serverPort} of {@code server}. */
-    void addProxy(String client, String server, int port, int serverPort) throws IOException {
-        ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
+    void addProxy(String client, String server, int port, int serverPort) {
+        ServerSocket listener;
+        try {
+            listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot listen on port " + port + ": " + e.getMessage(), e);
+        }
         listeners.add(listener);
         startThread(() -> {
             while (!listener.isClosed()) {
@@ -96,15 +108,14 @@ public final class ProxyNetwork implements AutoCloseable {
     }
 
     private void writeChunks(BlockingQueue<Chunk> queue, Socket destination, Direction direction) {
+        long fixedDelayNs = getSite(direction.sender()) == getSite(direction.receiver()) ? 0 : siteDelayNs;
         try (destination) {
             destination.setTcpNoDelay(true);
             Chunk chunk;
             do {
                 chunk = queue.take();
-                while (!destination.isClosed()
-                        && System.nanoTime() - chunk.readNs()
-                                < TimeUnit.MILLISECONDS.toNanos(delaysMs.getOrDefault(direction, 0L))) {
-                    Timing.sleepMs(5);
+                for (long remainingNs; !destination.isClosed() && (remainingNs = computeRemainingNs(chunk, direction, fixedDelayNs)) > 0; ) {
+                    LockSupport.parkNanos(Math.min(remainingNs, DELAY_POLL_INTERVAL_NS));
                 }
                 destination.getOutputStream().write(chunk.bytes());
             } while (chunk.bytes().length > 0);
@@ -115,13 +126,22 @@ public final class ProxyNetwork implements AutoCloseable {
         }
     }
 
+    private long computeRemainingNs(Chunk chunk, Direction direction, long fixedDelayNs) {
+        long delayNs = fixedDelayNs + TimeUnit.MILLISECONDS.toNanos(delaysMs.getOrDefault(direction, 0L));
+        return delayNs - (System.nanoTime() - chunk.readNs());
+    }
+
+    private static int getSite(String processName) {
+        return Integer.parseInt(processName.replaceAll("\\D", "")) % SITE_COUNT;
+    }
+
     /** Delays what each of {@code senders} sends to each of {@code receivers}. */
     public void setDelay(List<String> senders, List<String> receivers, long delayMs) {
         senders.forEach(
                 sender -> receivers.forEach(receiver -> delaysMs.put(new Direction(sender, receiver), delayMs)));
     }
 
-    /** Ends all delays. The held bytes are delivered, or with {@code dropsConnections} lost with their connections. */
+    /** Ends all delays of {@link #setDelay}. The held bytes are delivered, or with {@code dropsConnections} lost with their connections. */
     public void healLinks(boolean dropsConnections) {
         sockets.forEach((socket, direction) -> {
             if (dropsConnections && delaysMs.containsKey(direction)) {
