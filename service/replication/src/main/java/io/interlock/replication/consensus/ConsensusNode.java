@@ -63,6 +63,8 @@ final class ConsensusNode implements PeerListener {
     private final EventLoop loop;
     private final FailureHandler failures;
     private final long bootNonce;
+    private final long tickPeriodNs;
+    private final long fastPeriodNs;
     private final GroupCommitLog durableLog;
     private final RaftCore raft;
     private final PeerNetwork network;
@@ -95,6 +97,8 @@ final class ConsensusNode implements PeerListener {
             BooleanSupplier isLeaderTimeoutExtended) {
         this.loop = environment.consensusLoop();
         this.failures = failures;
+        tickPeriodNs = Ticks.computePeriodNs(settings.leaderTimeoutMs());
+        fastPeriodNs = Ticks.computeFastPeriodNs(settings.leaderTimeoutMs());
         this.isWarmingUp = isLeaderTimeoutExtended;
         this.bootNonce = environment.random().nextLong();
         Executor backgroundExecutor = backgroundWrites.wrapExecutor(
@@ -140,14 +144,12 @@ final class ConsensusNode implements PeerListener {
         status = statusReporter.createStatus(null);
     }
 
-    void start(Snapshot snapshot, int leaderTimeoutMs) {
+    void start(Snapshot snapshot) {
         application.deliverSnapshot(snapshot);
         network.start();
         tickers = List.of(
-                loop.schedulePeriodically(Ticks.computePeriodNs(leaderTimeoutMs), () -> handleEvent(this::onTick)),
-                loop.schedulePeriodically(
-                        Ticks.computeFastPeriodNs(leaderTimeoutMs),
-                        () -> failures.runGuarded(FAILURE_CONTEXT, this::onFastTick)));
+                loop.schedulePeriodically(tickPeriodNs, () -> handleEvent(this::onTick)),
+                loop.schedulePeriodically(fastPeriodNs, () -> failures.runGuarded(FAILURE_CONTEXT, this::onFastTick)));
     }
 
     void stop() {
@@ -178,6 +180,7 @@ final class ConsensusNode implements PeerListener {
 
     void appendFragments(long term, List<Operation.Data> fragments) {
         if (leadership != null && term == raft.getTerm()) {
+            application.recordProgress();
             leadership.appendFragments(fragments);
         }
     }
@@ -359,7 +362,8 @@ final class ConsensusNode implements PeerListener {
                 MemberId leader = raft.getLeader();
                 Peer leaderPeer = leader == null ? null : network.findMember(leader);
                 if (leaderPeer != null && leaderPeer.isSilent()) {
-                    elections.onLeaderLost("its keepalives have stopped");
+                    elections.onLeaderLost("it sent no keepalive for "
+                            + leaderPeer.getSilentFastTicks() * fastPeriodNs / 1_000_000 + " ms");
                 }
                 updateQuorumContact();
             });

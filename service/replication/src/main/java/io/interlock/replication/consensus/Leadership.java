@@ -190,7 +190,9 @@ final class Leadership {
             return "it cannot serve until it has installed a snapshot";
         }
         // Before its first append, the application may block to replay the log, as that of a successor would.
-        if (hasAppended && application.isStalled()) {
+        if (hasAppended
+                && (application.isStalled()
+                        || (tickCount >= Ticks.MIN_TENURE && application.hasStoppedProgressing()))) {
             return "its state thread is stuck";
         }
         if (slowDiskTicks == SLOW_DISK_TICKS) {

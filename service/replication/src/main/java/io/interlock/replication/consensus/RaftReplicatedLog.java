@@ -163,7 +163,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             ConsensusNode newNode = new ConsensusNode(
                     settings, environment, stored, opened, newListener, failures, () -> isLeaderTimeoutExtended);
             node = newNode;
-            newNode.start(stored.getSnapshot(), settings.leaderTimeoutMs());
+            newNode.start(stored.getSnapshot());
         });
     }
 

@@ -121,6 +121,10 @@ public final class Peer {
         return silence.isSilent();
     }
 
+    public int getSilentFastTicks() {
+        return silence.getSilentTicks();
+    }
+
     /** Returns whether the peer can be expected to answer within a round trip. */
     public boolean hasRecentInput() {
         return hasHeartbeatWithin(Ticks.LEADER_RECEIVE_TIMEOUT) && !isSilent();

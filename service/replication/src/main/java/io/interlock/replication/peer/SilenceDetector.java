@@ -43,6 +43,10 @@ final class SilenceDetector {
         silentTicks = 0;
     }
 
+    int getSilentTicks() {
+        return silentTicks;
+    }
+
     boolean isSilent() {
         return silentTicks >= Ticks.MIN_SILENCE_FAST_TICKS && silentTicks >= computeTimeoutTicks();
     }
