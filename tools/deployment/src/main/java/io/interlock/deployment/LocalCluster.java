@@ -119,7 +119,9 @@ public final class LocalCluster implements AutoCloseable {
     private void addSiteProxies(Deployment deployment) {
         ProxiedLinks links = new ProxiedLinks(network, ports, deployment.replicas());
         for (Deployment.Host replica : deployment.replicas()) {
-            proxyUrlByReplica.put(replica.id(), deployment.getUrl(replica).replace(replica.getHttpAddress(), links.addClientProxy(replica)));
+            proxyUrlByReplica.put(
+                    replica.id(),
+                    deployment.getUrl(replica).replace(replica.getHttpAddress(), links.addClientProxy(replica)));
         }
         for (Deployment.Host replica : deployment.replicas()) {
             ClusterInitializer.editConfiguration(directory.getReplicaFile(replica), configuration -> {
@@ -128,7 +130,8 @@ public final class LocalCluster implements AutoCloseable {
             });
         }
         for (Deployment.Host gateway : deployment.gateways()) {
-            ClusterInitializer.editConfiguration(directory.getGatewayFile(gateway), configuration -> links.configureGateway(gateway, configuration));
+            ClusterInitializer.editConfiguration(
+                    directory.getGatewayFile(gateway), configuration -> links.configureGateway(gateway, configuration));
         }
     }
 

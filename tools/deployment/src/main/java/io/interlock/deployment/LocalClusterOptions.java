@@ -70,7 +70,8 @@ public final class LocalClusterOptions {
     /** Spreads the cluster over three simulated sites, unless {@code roundTripMs} is 0. */
     public LocalClusterOptions withSiteRoundTripMs(int roundTripMs) {
         if (roundTripMs < 0 || roundTripMs > MAX_SITE_ROUND_TRIP_MS) {
-            throw new InvalidInputException("--site-round-trip-ms is %d, expected 0 to %d".formatted(roundTripMs, MAX_SITE_ROUND_TRIP_MS));
+            throw new InvalidInputException(
+                    "--site-round-trip-ms is %d, expected 0 to %d".formatted(roundTripMs, MAX_SITE_ROUND_TRIP_MS));
         }
         siteRoundTripMs = roundTripMs;
         return this;

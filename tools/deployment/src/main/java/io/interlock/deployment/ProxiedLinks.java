@@ -27,7 +27,8 @@ public final class ProxiedLinks {
     }
 
     public void configureReplica(Host replica, ObjectNode configuration) {
-        configuration.put("peerListenAddress", replica.hostName() + ":" + Objects.requireNonNull(peerPortByReplica.get(replica)));
+        configuration.put(
+                "peerListenAddress", replica.hostName() + ":" + Objects.requireNonNull(peerPortByReplica.get(replica)));
         peerPortByReplica.forEach((peer, port) -> configuration
                 .withObjectProperty("peers")
                 .put(peer.id(), peer.equals(replica) ? replica.getPeerAddress() : addProxy(replica.id(), peer, port)));
@@ -42,7 +43,8 @@ public final class ProxiedLinks {
 
     /** Returns the {@code host:port} at which a client reaches the API of {@code replica}. */
     public String addClientProxy(Host replica) {
-        return addProxy(CLIENT_NAME, replica, Addresses.parse(replica.getHttpAddress()).getPort());
+        return addProxy(
+                CLIENT_NAME, replica, Addresses.parse(replica.getHttpAddress()).getPort());
     }
 
     private String addProxy(String clientName, Host server, int serverPort) {

@@ -1,6 +1,5 @@
 package io.interlock.deployment;
 
-import java.util.concurrent.locks.LockSupport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Loopback TCP proxies between named processes. Each direction between two processes can be delayed. A very long
@@ -114,7 +114,9 @@ public final class ProxyNetwork implements AutoCloseable {
             Chunk chunk;
             do {
                 chunk = queue.take();
-                for (long remainingNs; !destination.isClosed() && (remainingNs = computeRemainingNs(chunk, direction, fixedDelayNs)) > 0; ) {
+                for (long remainingNs;
+                        !destination.isClosed()
+                                && (remainingNs = computeRemainingNs(chunk, direction, fixedDelayNs)) > 0; ) {
                     LockSupport.parkNanos(Math.min(remainingNs, DELAY_POLL_INTERVAL_NS));
                 }
                 destination.getOutputStream().write(chunk.bytes());

@@ -133,7 +133,9 @@ public final class SimulatedField {
         return new ClusterFile(
                 deployment.replicas().stream()
                         .map(host -> new ClusterFile.Replica(
-                                host.id(), proxyUrlByReplica.getOrDefault(host.id(), deployment.getUrl(host)), pidLookup.applyAsLong(host.id())))
+                                host.id(),
+                                proxyUrlByReplica.getOrDefault(host.id(), deployment.getUrl(host)),
+                                pidLookup.applyAsLong(host.id())))
                         .toList(),
                 deployment.gateways().stream()
                         .map(host -> new ClusterFile.Gateway(

@@ -33,6 +33,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,15 +43,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.slf4j.MDC;
 
-/** Two replicas with their replicated logs and a gateway, all on one event loop, without a socket or a disk. */
+/** Three replicas with their replicated logs and a gateway, all on one event loop, without a socket or a disk. */
 public final class InMemoryCluster implements AutoCloseable {
     private static final String NAME = "warm-up";
 
     private static final long INCARNATION = 1;
-    private static final Map<String, String> PEER_ADDRESSES = new TreeMap<>(Map.of("w1", "w1:1", "w2", "w2:1"));
+    private static final Map<String, String> PEER_ADDRESSES =
+            new TreeMap<>(Map.of("w1", "w1:1", "w2", "w2:1", "w3", "w3:1"));
 
     private final NettyEventLoop loop = new NettyEventLoop(NAME);
     private final Map<String, Function<EventLoop, ConnectionHandler>> listeners = new ConcurrentHashMap<>();
+    private final List<InMemoryNetwork.Pipe> replicaPipes = new ArrayList<>();
     private final LoopbackGateway gateway;
     private final byte[] initialSnapshot;
     private final List<ReplicaService> services;
@@ -73,14 +76,23 @@ public final class InMemoryCluster implements AutoCloseable {
         return services;
     }
 
+    /** Makes the other replicas lose {@code replicaId} for a moment. If it leads, they elect a successor. */
+    public void disconnectReplica(String replicaId) {
+        loop.execute(createNetwork(new Identity(Identity.Role.REPLICA, replicaId))::disconnectPeers);
+    }
+
     @Override
     public void close() {
         loop.close();
     }
 
+    private InMemoryNetwork createNetwork(Identity identity) {
+        return new InMemoryNetwork(identity, listeners, replicaPipes);
+    }
+
     private ReplicaService startReplica(String id) {
         Identity identity = new Identity(Identity.Role.REPLICA, id);
-        Network network = new InMemoryNetwork(identity, listeners);
+        Network network = createNetwork(identity);
         ReplicaSettings settings = ReplicaSettings.of(id, id + ":2");
         MeterRegistry registry = new SimpleMeterRegistry();
         Replica replica = Replica.start(
@@ -106,7 +118,7 @@ public final class InMemoryCluster implements AutoCloseable {
                         (message, cause) -> {
                             throw new IllegalStateException(message, cause);
                         }));
-        new InMemoryNetwork(new Identity(Identity.Role.GATEWAY, "loopback"), listeners)
+        createNetwork(new Identity(Identity.Role.GATEWAY, "loopback"))
                 .connect(
                         loop,
                         settings.gatewayAddress(),

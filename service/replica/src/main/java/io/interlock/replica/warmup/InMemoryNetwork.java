@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Connects replicas that share one event loop. {@code listeners} is common to all of them. */
-record InMemoryNetwork(Identity identity, Map<String, Function<EventLoop, ConnectionHandler>> listeners)
+/** Connects replicas that share one event loop. {@code listeners} and {@code replicaPipes} are common to all of them. */
+record InMemoryNetwork(
+        Identity identity, Map<String, Function<EventLoop, ConnectionHandler>> listeners, List<Pipe> replicaPipes)
         implements Network {
     @Override
     public Cancellable listen(
@@ -33,14 +34,43 @@ record InMemoryNetwork(Identity identity, Map<String, Function<EventLoop, Connec
                 handler.onClose("nothing listens at " + address);
             } else {
                 ConnectionHandler acceptor = handlerFactory.apply(loop);
-                acceptor.onOpen(new Pipe(loop, identity, handler));
-                handler.onOpen(new Pipe(loop, expectedPeer, acceptor));
+                Pipe reverse = new Pipe(loop, expectedPeer, identity, handler);
+                Pipe forward = new Pipe(loop, identity, expectedPeer, acceptor);
+                if (identity.role() == Identity.Role.REPLICA) {
+                    replicaPipes.addAll(List.of(reverse, forward));
+                }
+                acceptor.onOpen(reverse);
+                handler.onOpen(forward);
             }
         });
     }
 
-    /** One direction of a connection. Closing does nothing, because both replicas stop together. */
-    private record Pipe(EventLoop loop, Identity peer, ConnectionHandler receiver) implements Connection {
+    /** Closes the connections between this replica and the others, which then dial again. Call it on the event loop. */
+    void disconnectPeers() {
+        for (Pipe pipe : List.copyOf(replicaPipes)) {
+            if (pipe.sender.equals(identity) || pipe.peer.equals(identity)) {
+                replicaPipes.remove(pipe);
+                pipe.isDisconnected = true;
+                pipe.receiver.onClose("disconnected");
+            }
+        }
+    }
+
+    /** One direction of a connection. Only {@link #disconnectPeers} closes it, because all replicas stop together. */
+    static final class Pipe implements Connection {
+        private final EventLoop loop;
+        private final Identity sender;
+        private final Identity peer;
+        private final ConnectionHandler receiver;
+        private boolean isDisconnected;
+
+        Pipe(EventLoop loop, Identity sender, Identity peer, ConnectionHandler receiver) {
+            this.loop = loop;
+            this.sender = sender;
+            this.peer = peer;
+            this.receiver = receiver;
+        }
+
         @Override
         public Identity getPeer() {
             return peer;
@@ -48,7 +78,11 @@ record InMemoryNetwork(Identity identity, Map<String, Function<EventLoop, Connec
 
         @Override
         public void send(byte[] payload) {
-            loop.execute(() -> receiver.onFrame(payload));
+            loop.execute(() -> {
+                if (!isDisconnected) {
+                    receiver.onFrame(payload);
+                }
+            });
         }
 
         @Override

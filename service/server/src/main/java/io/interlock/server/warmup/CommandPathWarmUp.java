@@ -12,6 +12,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
+import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.warmup.InMemoryCluster;
 import io.interlock.server.http.ApiServer;
 import io.interlock.server.http.HttpSettings;
@@ -60,12 +61,13 @@ final class CommandPathWarmUp {
                         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))) {
             ReplicaService service = cluster.getServices().getFirst();
             ProcessWarmUp.waitUntilFresh(service, STEP_TIMEOUT, STEP_TIMEOUT);
-            runRounds(service, server.getPort(), token, maxDuration);
+            runRounds(cluster, server.getPort(), token, maxDuration);
         }
         return countByOutcome;
     }
 
-    private void runRounds(ReplicaService service, int port, String token, Duration maxDuration) {
+    private void runRounds(InMemoryCluster cluster, int port, String token, Duration maxDuration) {
+        ReplicaService service = cluster.getServices().getFirst();
         Vertx vertx = ApiServer.createVertx(1);
         try {
             WarmUpClient http1Client = new WarmUpClient(vertx, HttpVersion.HTTP_1_1, port, token);
@@ -81,7 +83,7 @@ final class CommandPathWarmUp {
                 }
                 requests.add(client.sendRequest(HttpMethod.POST, "/v1/no-operation", Map.of()));
                 if (round % ROUNDS_PER_TERM == 1) {
-                    requests.add(readUntilDone(service, service.transferLeadership(null)));
+                    requests.add(readUntilDone(service, changeLeader(cluster, service)));
                 }
                 // A failed request on a busy machine only makes the warm-up less thorough.
                 CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
@@ -94,8 +96,18 @@ final class CommandPathWarmUp {
         }
     }
 
+    /** The replica behind the HTTP server alternately hands over, and takes over from a lost leader. */
+    private static CompletableFuture<?> changeLeader(InMemoryCluster cluster, ReplicaService service) {
+        ReplicaStatus status = service.getStatus();
+        if (status.leaderId() == null || status.leaderId().equals(status.id())) {
+            return service.transferLeadership(null);
+        }
+        cluster.disconnectReplica(status.leaderId());
+        return service.queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::getVersion);
+    }
+
     /** Keeps a read in flight through each phase of {@code transfer}. */
-    private static CompletableFuture<Void> readUntilDone(ReplicaService service, CompletableFuture<Void> transfer) {
+    private static CompletableFuture<?> readUntilDone(ReplicaService service, CompletableFuture<?> transfer) {
         return transfer.isDone()
                 ? transfer
                 : service.queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::getVersion)
@@ -115,6 +127,7 @@ final class CommandPathWarmUp {
         boolean isCancelled = random.nextInt(PERMITS_PER_CANCELLATION) == 0;
         CompletableFuture<Decision> decision = client.submitCommand(command).thenApply(this::countDecision);
         if (random.nextInt(COMMANDS_PER_RETRY) == 0) {
+            var unused = client.submitCopy(command);
             decision = decision.thenCompose(first -> client.submitCommand(command));
         }
         return decision.thenCompose(result -> result.permit() == null

@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of an operator to a plain HTTP server on the loopback interface. */
@@ -37,6 +38,10 @@ final class WarmUpClient {
         return sendRequest(HttpMethod.POST, "/v1/commands", command).thenApply(WarmUpClient::decodeDecision);
     }
 
+    CompletableFuture<Buffer> submitCopy(Request.Command command) {
+        return sendRequest(HttpMethod.POST, "/v1/commands", command, Map.of(ApiHeaders.COPY, "1"));
+    }
+
     CompletableFuture<Decision> dispatchPermit(String permitId) {
         return sendRequest(
                         HttpMethod.POST,
@@ -47,9 +52,15 @@ final class WarmUpClient {
 
     /** Returns the body of the response, whatever its status. */
     CompletableFuture<Buffer> sendRequest(HttpMethod method, String path, Object body) {
+        return sendRequest(method, path, body, Map.of());
+    }
+
+    private CompletableFuture<Buffer> sendRequest(
+            HttpMethod method, String path, Object body, Map<String, String> headers) {
         Buffer content = method.equals(HttpMethod.GET) ? Buffer.buffer() : Buffer.buffer(Json.write(body));
         Promise<Buffer> reply = Promise.promise();
         context.runOnContext(ignored -> client.request(method, port, HOST, path)
+                .onSuccess(request -> request.headers().addAll(headers))
                 .compose(request -> request.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + token)
                         .putHeader(HttpHeaders.CONTENT_TYPE, ApiHeaders.JSON)
                         .send(content)

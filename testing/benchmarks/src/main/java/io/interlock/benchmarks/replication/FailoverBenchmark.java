@@ -82,7 +82,9 @@ public final class FailoverBenchmark implements Callable<Integer> {
     @Nullable
     Integer leaderTimeoutMs;
 
-    @Option(names = "--site-round-trip-ms", description = "As for up, but the client reaches every replica without a delay.")
+    @Option(
+            names = "--site-round-trip-ms",
+            description = "As for up, but the client reaches every replica without a delay.")
     int siteRoundTripMs;
 
     private final Queue<TimedExchange> exchanges = new ConcurrentLinkedQueue<>();

@@ -1,8 +1,5 @@
 package io.interlock.faultharness.cluster;
 
-import java.util.concurrent.TimeUnit;
-import io.interlock.deployment.ProxiedLinks;
-import io.interlock.deployment.ProxyNetwork;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,13 +15,14 @@ import io.interlock.deployment.DeploymentDirectory;
 import io.interlock.deployment.Iec104Options;
 import io.interlock.deployment.InitialUsers;
 import io.interlock.deployment.LocalDeployment;
+import io.interlock.deployment.ProxiedLinks;
+import io.interlock.deployment.ProxyNetwork;
 import io.interlock.deployment.SimulatedField;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.iec104.BehaviorSelection;
-import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;
 import java.io.IOException;
@@ -36,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

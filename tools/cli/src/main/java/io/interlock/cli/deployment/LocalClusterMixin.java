@@ -38,7 +38,8 @@ public final class LocalClusterMixin {
     @Option(
             names = "--site-round-trip-ms",
             paramLabel = "MS",
-            description = "Simulates three sites this far apart: r1, r4, g1 and the clients; r2, r5 and g2; and r3. Default: one site.")
+            description =
+                    "Simulates three sites this far apart: r1, r4, g1 and the clients; r2, r5 and g2; and r3. Default: one site.")
     int siteRoundTripMs;
 
     @Option(names = "--https", description = "Serve the API over HTTPS. Cluster links always use TLS.")
