@@ -5,6 +5,8 @@ import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.activation.ActivationClient;
 import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.OutstationListener;
+import io.interlock.gateway.eventexchange.OutstationMonitor;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
@@ -70,6 +72,11 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
         serverSockets.addAll(proxy.startListening(
                 proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
         return proxy;
+    }
+
+    @Override
+    public OutstationListener createInterpreter(Outstation outstation, DriverContext context, EventLoop loop) {
+        return new OutstationMonitor(outstation, context, loop);
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.station.SwitchState;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,26 @@ class Iec104BacklogTest extends AbstractIec104Test {
 
         assertThat(List.of("A.Q0", "A.Q1", "A.VT"))
                 .allSatisfy(point -> assertThat(leader.getValues(point)).endsWith(PointValue.BAD_QUALITY));
+    }
+
+    /** Type 4 is a double point with a short time tag. The second ASDU is a sequence of the addresses 0 and 1. */
+    @ParameterizedTest
+    @CsvSource({"0402 0300 0500 630000 01 000000 010000 02 000000", "0482 0300 0500 000000 01 000000 02 000000"})
+    void believesNoCachedReplyAfterAnUnsupportedTypeAtAListedAddress(String hex) {
+        station.sendEncodedAsdu(HexFormat.of().parseHex(hex.replace(" ", "")));
+        runForMs(9_500);
+
+        assertThat(leader.getValues("A.Q0"))
+                .containsSubsequence(PointValue.OPEN, PointValue.UNCONFIRMED)
+                .endsWith(PointValue.BAD_QUALITY);
+        assertThat(leader.getValues("A.Q1")).containsOnly(PointValue.OPEN);
+        assertThat(leader.listMessages(GatewayToReplica.LinkProblemReport.class)
+                        .getLast()
+                        .problemsByStation()
+                        .get("A"))
+                .contains("'A.Q0' at address 1 arrived as the unsupported type 4");
+        runForMs(1_500);
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.OPEN);
     }
 
     @Test

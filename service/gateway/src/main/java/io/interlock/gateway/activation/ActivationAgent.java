@@ -174,7 +174,7 @@ public final class ActivationAgent implements ConnectionListener {
 
     private void checkSilence() {
         if (channel != null
-                && (channel.isBlockingStation() || channel.isAwaitingCatalog() || channel.isAwaitingRepetitions())) {
+                && (channel.isAcknowledgementDue() || channel.isAwaitingCatalog() || channel.isAwaitingRepetitions())) {
             lastAsduNs = loop.getMonotonicTimeNs();
         } else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
             setPhase(Phase.SILENT);

@@ -138,12 +138,12 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
         return findStream(getStation());
     }
 
-    protected final @Nullable ChangeStream findStream(String station) {
+    public final @Nullable ChangeStream findStream(String station) {
         return streamsByStation.get(station);
     }
 
     /** Replaces a station's stream with one that starts from {@code image}, after event {@code sequence}. */
-    protected final ChangeStream startStream(ChangeStream.Header header, long sequence, PointImage image) {
+    public final ChangeStream startStream(ChangeStream.Header header, long sequence, PointImage image) {
         StationPoints catalogEntry = context.cluster().get().stations().get(header.station());
         if (catalogEntry == null) {
             throw new InvalidInputException("station '" + header.station() + "' is not in the model");

@@ -1,7 +1,9 @@
 package io.interlock.gateway.iec104;
 
+import io.interlock.gateway.driver.PointLayout;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a station and its rows of the point list. */
 public record ConfiguredStation(Iec104Station settings, List<PointAddress> points) {
@@ -9,13 +11,32 @@ public record ConfiguredStation(Iec104Station settings, List<PointAddress> point
         return settings.station();
     }
 
-    /** Returns the common addresses that have a switch or sensor. */
-    List<Integer> listPolledCommonAddresses() {
+    /** Returns the rows of the switches and sensors, in the order of {@link #createLayout}. */
+    public List<PointAddress> listModelPoints() {
+        return points.stream().filter(point -> point.type().isInModel()).toList();
+    }
+
+    /** Each common address is a poll group. */
+    public PointLayout createLayout() {
+        return new PointLayout(
+                getId(),
+                settings.getProfile(),
+                settings.getMaxCommandDelayMs(),
+                listModelPoints().stream()
+                        .map(point -> new PointLayout.Point(
+                                point.point(),
+                                point.type().isSensor(),
+                                point.commonAddress(),
+                                point.listMonitoredAddresses().size()))
+                        .toList());
+    }
+
+    @Nullable
+    PointAddress findPoint(String pointId) {
         return points.stream()
-                .filter(point -> point.type().isInModel())
-                .map(PointAddress::commonAddress)
-                .distinct()
-                .toList();
+                .filter(point -> point.type().isInModel() && point.point().equals(pointId))
+                .findFirst()
+                .orElse(null);
     }
 
     public List<Integer> listCommonAddresses() {

@@ -2,14 +2,17 @@ package io.interlock.gateway.iec104;
 
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /** Observes the successive connections to one {@link Outstation}. The methods run on the connection's event loop. */
 public interface ConnectionListener {
-    /** Creates the listener of each outstation. */
+    /** Creates the listeners of each outstation. */
     interface Factory {
         ConnectionListener createListener(Outstation outstation, DriverContext context, EventLoop loop);
+
+        OutstationListener createInterpreter(Outstation outstation, DriverContext context, EventLoop loop);
     }
 
     /** Returns false while a new connection would evict that of another gateway. The dialer then asks again. */

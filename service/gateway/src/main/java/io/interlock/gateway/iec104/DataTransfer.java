@@ -7,7 +7,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.gateway.driver.CommandResponse;
+import io.interlock.gateway.driver.OutstationListener;
+import io.interlock.gateway.driver.StationListener;
 import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointType;
@@ -15,10 +19,8 @@ import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +34,8 @@ final class DataTransfer {
     /** Exceeds the transmission time of one frame at 9.6 kbit/s. */
     private static final long MAX_REPLY_GAP_NS = MILLISECONDS.toNanos(300);
 
-    private final Map<String, StationReadings> stationsById = new LinkedHashMap<>();
+    private final Map<String, PolledStation> stationsById = new LinkedHashMap<>();
     private final Map<Integer, Poller> pollersByCommonAddress = new LinkedHashMap<>();
-    private final Map<StationReadings, Set<Poller>> pollersByStation = new LinkedHashMap<>();
 
     /** Ordered by the last poll, oldest first, so that a full send window starves no common address. */
     private final List<Poller> pollQueue = new ArrayList<>();
@@ -45,7 +46,8 @@ final class DataTransfer {
     private final Iec104Driver driver;
     private final EventLoop loop;
     private final LongUnaryOperator toStationClockMs;
-    private final CommandSequencer commands;
+    private final OutstationListener listener;
+    private final IdleDetector idleDetector;
     private final StartBarrier startBarrier;
 
     /** The unterminated interrogation of another master that replaced no poll. */
@@ -69,7 +71,7 @@ final class DataTransfer {
         }
     }
 
-    private record OverflowSignal(StationReadings station, PointAddress point) {
+    private record OverflowSignal(PolledStation station, PointAddress point) {
         boolean isRaisedBy(Asdu asdu) {
             return asdu.commonAddress() == point.commonAddress()
                     && point.type().isReportedAs(asdu.type())
@@ -84,27 +86,26 @@ final class DataTransfer {
             Iec104Driver driver,
             EventLoop loop,
             LongUnaryOperator toStationClockMs,
-            StartBarrier startBarrier) {
+            StartBarrier startBarrier,
+            IdleDetector idleDetector,
+            OutstationListener listener) {
+        this.idleDetector = idleDetector;
+        this.listener = listener;
         this.startBarrier = startBarrier;
         this.sender = sender;
         this.driver = driver;
         this.loop = loop;
         this.toStationClockMs = toStationClockMs;
-        commands = new CommandSequencer(sender);
     }
 
-    void addStation(StationReadings station, long nowNs) {
-        ConfiguredStation configured = station.getMonitor().getStation();
+    void addStation(ConfiguredStation configured, StationListener stationListener, long nowNs) {
         Iec104Station settings = configured.settings();
+        PolledStation station = new PolledStation(
+                configured,
+                stationListener,
+                commonAddress -> pollersByCommonAddress.computeIfAbsent(
+                        commonAddress, absent -> createPoller(commonAddress, settings, nowNs)));
         stationsById.put(configured.getId(), station);
-        Set<Poller> pollers = new LinkedHashSet<>();
-        pollersByStation.put(station, pollers);
-        for (MonitoredObject object : station.getObjects()) {
-            Poller poller = pollersByCommonAddress.computeIfAbsent(
-                    object.getCommonAddress(), commonAddress -> createPoller(commonAddress, settings, nowNs));
-            poller.addObject(object);
-            pollers.add(poller);
-        }
         configured.points().stream()
                 .filter(point -> point.type() == PointType.OVERFLOW)
                 .forEach(point -> overflowSignals.add(new OverflowSignal(station, point)));
@@ -121,32 +122,35 @@ final class DataTransfer {
 
     /** Ends the stream of {@code stationId}, if it has one, and leaves the other stations as they are. */
     void removeStation(String stationId) {
-        StationReadings station = stationsById.remove(stationId);
+        PolledStation station = stationsById.remove(stationId);
         if (station == null) {
             return;
         }
-        pollersByStation.remove(station);
-        for (MonitoredObject object : station.getObjects()) {
+        for (PolledObject object : station.getObjects()) {
             requireNonNull(pollersByCommonAddress.get(object.getCommonAddress()))
                     .removeObject(object);
         }
         overflowSignals.removeIf(signal -> signal.station().equals(station));
         clockSetters.remove(stationId);
-        station.getStream().endStream();
-        station.getMonitor().recordTransferEnd();
+        station.getListener().onRemoval();
     }
 
     void submitCommand(FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames) {
-        StationReadings station = stationsById.get(command.station());
+        PolledStation station = stationsById.get(command.station());
         if (station != null) {
-            commands.submitCommand(command, operatingTimeMs, scadaFrames, station);
+            station.getListener()
+                    .onCommand(
+                            command,
+                            operatingTimeMs,
+                            new Iec104CommandChannel(command, station.getConfiguration(), scadaFrames, sender));
         }
     }
 
     void requestEarlyPolls(String stationId, long nowNs) {
-        pollersByStation
-                .getOrDefault(stationsById.get(stationId), Set.of())
-                .forEach(poller -> poller.scheduleEarlyPoll(nowNs));
+        PolledStation station = stationsById.get(stationId);
+        if (station != null) {
+            station.getPollers().forEach(poller -> poller.scheduleEarlyPoll(nowNs));
+        }
     }
 
     /** Makes {@code request} of another master replace the next poll or, if it covers other points, wait for the current one. */
@@ -190,7 +194,7 @@ final class DataTransfer {
 
     /** Call it after each command, frame and timer. */
     void sendDueRequests(long nowNs) {
-        commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));
+        listener.getCommandListener().advanceCommands(toStationClockMs.applyAsLong(nowNs));
         if (!startBarrier.isPassed()) {
             if (!startBarrier.tryPass(nowNs)) {
                 return;
@@ -199,7 +203,7 @@ final class DataTransfer {
                 pollQueue.forEach(poller -> poller.expectOldReply(nowNs));
             }
         }
-        boolean isSelectOutstanding = commands.isSelectOutstanding();
+        boolean isSelectOutstanding = listener.getCommandListener().isSelectOutstanding();
         if (!isSelectOutstanding) {
             clockSetters.values().forEach(setter -> setter.sendIfDue(nowNs));
         }
@@ -301,7 +305,8 @@ final class DataTransfer {
         } catch (InvalidInputException exception) {
             // Earlier replies may have counted for later polls, and readings outlast their connection by up to 2 s.
             hasSurplusResponse = true;
-            listStations(response.commonAddress()).forEach(this::discardReadings);
+            listStations(response.commonAddress())
+                    .forEach(station -> station.reportEventLoss(StationListener.LossCause.UNMATCHED_REPLY));
             throw exception;
         }
     }
@@ -313,15 +318,11 @@ final class DataTransfer {
 
     /** Publishes each station's problem, and throws if a poll is overdue and no station would lose by a reconnection. */
     void checkPolls(long nowNs) {
-        pollersByStation.forEach((station, pollers) -> {
-            String problem = station.getPointProblem();
-            for (Poller poller : pollers) {
-                String pollProblem = poller.describeProblem(nowNs);
-                problem = pollProblem == null ? problem : pollProblem;
-            }
+        stationsById.forEach((stationId, station) -> {
+            String problem = station.describeProblem(nowNs);
             // The problem of an earlier connection stands until this one has proved itself.
-            if (problem != null || station.hasWatermark()) {
-                station.getMonitor().setProblem(problem);
+            if (problem != null || station.getListener().hasWatermark()) {
+                listener.onProblem(stationId, problem);
             }
         });
         for (Poller poller : pollersByCommonAddress.values()) {
@@ -338,17 +339,20 @@ final class DataTransfer {
     boolean acceptAsdu(Asdu asdu, long nowNs) {
         Poller poller = pollersByCommonAddress.get(asdu.commonAddress());
         if (asdu.type().isSwitchCommand()) {
-            commands.acceptResponse(asdu, toStationClockMs.applyAsLong(nowNs));
+            CommandResponse response = Iec104CommandChannel.decodeResponse(asdu);
+            if (response != null) {
+                listener.getCommandListener().onResponse(response, toStationClockMs.applyAsLong(nowNs));
+            }
             return stationsById.values().stream()
-                    .anyMatch(
-                            station -> isCommandedByGateway(station.getMonitor().getStation(), asdu));
+                    .anyMatch(station -> isCommandedByGateway(station.getConfiguration(), asdu));
         }
         return switch (asdu.type()) {
             case C_IC_NA_1 -> acceptInterrogationResponse(asdu, nowNs);
             case C_RD_NA_1 -> poller != null && poller.acceptReadResponse(asdu, nowNs);
             case C_CS_NA_1 -> clockSetters.values().stream().anyMatch(setter -> setter.acceptResponse(asdu));
             case M_EI_NA_1 -> {
-                listStations(asdu.commonAddress()).forEach(this::discardReadings);
+                listStations(asdu.commonAddress())
+                        .forEach(station -> station.reportEventLoss(StationListener.LossCause.RESTART));
                 yield false;
             }
             default -> {
@@ -357,6 +361,14 @@ final class DataTransfer {
                 yield isOwnResponse;
             }
         };
+    }
+
+    /** Processes an ASDU that {@link AsduCodec#decodeAsdu} cannot decode. */
+    void acceptUnsupportedAsdu(byte[] asdu, long nowNs) {
+        Poller poller = pollersByCommonAddress.get(AsduCodec.readCommonAddress(asdu));
+        if (poller != null) {
+            poller.acceptUnsupportedType(AsduCodec.readTypeId(asdu), AsduCodec.readMonitoredAddresses(asdu), nowNs);
+        }
     }
 
     /** Records an ASDU of any type whose {@code cause} is an interrogation, and returns true if it answers a poll. */
@@ -406,22 +418,15 @@ final class DataTransfer {
     private void applyOverflowSignals(Asdu asdu) {
         for (OverflowSignal signal : overflowSignals) {
             if (signal.isRaisedBy(asdu)) {
-                signal.station().getMonitor().discardEvents();
-                discardReadings(signal.station());
+                signal.station().reportEventLoss(StationListener.LossCause.OVERFLOW);
             }
         }
     }
 
-    private void discardReadings(StationReadings station) {
-        requireNonNull(pollersByStation.get(station)).forEach(Poller::discardReply);
-        station.discardReadings();
-    }
-
-    private List<StationReadings> listStations(int commonAddress) {
+    private List<PolledStation> listStations(int commonAddress) {
         Poller poller = pollersByCommonAddress.get(commonAddress);
-        return pollersByStation.entrySet().stream()
-                .filter(entry -> entry.getValue().contains(poller))
-                .map(Map.Entry::getKey)
+        return stationsById.values().stream()
+                .filter(station -> station.getPollers().contains(poller))
                 .toList();
     }
 
@@ -442,11 +447,12 @@ final class DataTransfer {
 
     private void applyPoll(int commonAddress, long sendTimeNs) {
         latestAnsweredSendTimeNs = sendTimeNs;
-        commands.applyPoll(
-                commonAddress,
-                toStationClockMs.applyAsLong(sendTimeNs),
-                toStationClockMs.applyAsLong(loop.getMonotonicTimeNs()));
+        listener.getCommandListener()
+                .onPollEnd(
+                        commonAddress,
+                        toStationClockMs.applyAsLong(sendTimeNs),
+                        toStationClockMs.applyAsLong(loop.getMonotonicTimeNs()));
         listStations(commonAddress)
-                .forEach(station -> station.advanceWatermark(commonAddress, sendTimeNs, toStationClockMs));
+                .forEach(station -> station.finishPoll(commonAddress, sendTimeNs, idleDetector.wasIdleAt(sendTimeNs)));
     }
 }

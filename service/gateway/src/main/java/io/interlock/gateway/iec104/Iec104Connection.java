@@ -10,17 +10,22 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
-import io.interlock.gateway.stream.ChangeStream;
+import io.interlock.gateway.driver.ObjectListener;
+import io.interlock.gateway.driver.OutstationListener;
+import io.interlock.gateway.driver.StationConnection;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +34,13 @@ import org.jspecify.annotations.Nullable;
  * The controlling end of one IEC 104 connection, which serves all stations of an {@link Outstation}. They have no epoch,
  * event numbers or monotonic clock, so the connection supplies them.
  */
-final class Iec104Connection extends DriverSession implements RequestSender, StationChannel {
+final class Iec104Connection extends DriverSession implements RequestSender, StationChannel, StationConnection {
     private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long START_PROBLEM_DELAY_NS = SECONDS.toNanos(2);
 
     private final Iec104Driver driver;
     private final Outstation outstation;
-    private final List<StationMonitor> monitors;
+    private final OutstationListener interpreter;
     private final ConnectionListener listener;
 
     private final long epoch;
@@ -43,26 +48,27 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final LinkLayer link;
     private final StartBarrier startBarrier;
     private final DataTransfer transfer;
-    private final EventAcknowledger acknowledger;
     private final IdleDetector idleDetector;
 
     /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
     private ClusterView cluster;
 
     private @Nullable Long startRequestTimeNs;
+    private long interpreterFrameLimit;
+    private long listenerFrameLimit = Long.MAX_VALUE;
 
     Iec104Connection(
             DriverContext context,
             EventLoop loop,
             Iec104Driver driver,
             Outstation outstation,
-            List<StationMonitor> monitors,
+            OutstationListener interpreter,
             ConnectionListener listener,
             boolean hadSurplusResponse) {
         super(context, loop, TIMER_INTERVAL_NS);
         this.driver = driver;
         this.outstation = outstation;
-        this.monitors = monitors;
+        this.interpreter = interpreter;
         this.listener = listener;
         cluster = context.cluster().get();
         epoch = driver.random().nextLong();
@@ -70,15 +76,10 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         link = new LinkLayer(
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
         startBarrier = new StartBarrier(link, hadSurplusResponse);
-        transfer = new DataTransfer(this, driver, loop, this::toStationClockMs, startBarrier);
         idleDetector = new IdleDetector(clockOriginNs);
-
-        acknowledger = new EventAcknowledger(
-                link,
-                monitors,
-                context.diagnoses(),
-                task -> loop.execute(() -> runIfOpen(task)),
-                !outstation.listProxyAddresses().isEmpty());
+        transfer =
+                new DataTransfer(this, driver, loop, this::toStationClockMs, startBarrier, idleDetector, interpreter);
+        link.limitAcknowledgement(0);
     }
 
     @Override
@@ -88,14 +89,15 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     protected void handleOpen(Connection connection, long nowNs) {
+        interpreter.onConnect(this);
         listener.onConnect(this);
     }
 
     @Override
     protected void handleTimer(long nowNs) {
         checkCluster(nowNs);
-        acknowledger.updateLimit(nowNs);
-        if (isBlockingStation()) {
+        interpreter.onTimer(nowNs);
+        if (isAcknowledgementDue()) {
             transfer.restartPollTimeouts(nowNs);
             idleDetector.recordActivity(true, nowNs);
         }
@@ -122,7 +124,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
             }
             boolean isOwnResponse = acceptAsdu(asduBytes, nowNs);
             listener.onAsdu(asduBytes, isOwnResponse);
-            acknowledger.acceptFrame(nowNs);
+            interpreter.onFrameEnd(nowNs);
         } else if (!wasStarted && link.isStarted()) {
             scheduleTimer(startBarrier.startWaiting(nowNs));
             startStations(nowNs);
@@ -151,6 +153,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                         ? "the station closed the connection (" + reason + ")" + describeStartSettings()
                         : reason);
         listener.onClose(isClosedByPeer);
+        interpreter.onClose();
     }
 
     @Override
@@ -208,7 +211,34 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void limitAcknowledgement(long frameCount) {
-        acknowledger.setListenerLimit(frameCount);
+        listenerFrameLimit = frameCount;
+        link.limitAcknowledgement(Math.min(interpreterFrameLimit, listenerFrameLimit));
+    }
+
+    @Override
+    public void acknowledgeThrough(long frameCount) {
+        interpreterFrameLimit = frameCount;
+        link.limitAcknowledgement(Math.min(interpreterFrameLimit, listenerFrameLimit));
+    }
+
+    @Override
+    public long getAcknowledgedCount() {
+        return link.getAcknowledgedReceiveCount();
+    }
+
+    @Override
+    public long getIncarnation() {
+        return cluster.incarnation();
+    }
+
+    @Override
+    public DriverSession getSession() {
+        return this;
+    }
+
+    @Override
+    public void executeIfOpen(Runnable task) {
+        loop.execute(() -> runIfOpen(task));
     }
 
     @Override
@@ -239,8 +269,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    public boolean isBlockingStation() {
-        return acknowledger.isBlockingStation();
+    public boolean isAcknowledgementDue() {
+        return link.isAcknowledgementDue();
     }
 
     @Override
@@ -259,6 +289,14 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public ObjectListener.@Nullable EventTime decodeTimeTag(long timeTag, ZoneId zone) {
+        Instant now = driver.wallClock().instant();
+        return TimeTag.computeInterval(timeTag, TimeTag.encodeInstant(now, zone))
+                .map(age -> new ObjectListener.EventTime(now.toEpochMilli() - age.toMillis(), age.toMillis()))
+                .orElse(null);
+    }
+
+    @Override
     public void scheduleTimer(long delayNs) {
         loop.schedule(Math.max(delayNs, 0), () -> runIfOpen(() -> transfer.sendDueRequests(loop.getMonotonicTimeNs())));
     }
@@ -273,44 +311,51 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         boolean isOwnReply = Cause.isInterrogated(cause)
                 && transfer.acceptReplyHeader(AsduCodec.readCommonAddress(asduBytes), cause, nowNs);
         if (asdu == null) {
+            transfer.acceptUnsupportedAsdu(asduBytes, nowNs);
             return isOwnReply;
         }
         if (asdu.type().isProcessValue()) {
             countUpdates(asdu.objects().size());
             if (!cluster.hasCatalog() && !asdu.isTest() && Cause.isEvent(cause)) {
-                monitors.forEach(monitor -> monitor.recordEarlyEvents(asdu));
+                outstation.stations().forEach(station -> reportEarlyEvents(station, asdu));
             }
         }
         return (!asdu.isTest() && transfer.acceptAsdu(asdu, nowNs)) || isOwnReply;
     }
 
-    private void startStations(long nowNs) {
-        for (StationMonitor monitor : monitors) {
-            if (isInModel(monitor, cluster)) {
-                startStation(monitor, nowNs);
-            } else if (cluster.hasCatalog()) {
-                monitor.discardEvents();
+    private void reportEarlyEvents(ConfiguredStation station, Asdu asdu) {
+        List<PointAddress> points = station.listModelPoints();
+        for (int pointIndex = 0; pointIndex < points.size(); pointIndex++) {
+            PointAddress point = points.get(pointIndex);
+            if (point.commonAddress() == asdu.commonAddress() && point.type().isReportedAs(asdu.type())) {
+                List<Integer> addresses = point.listMonitoredAddresses();
+                for (InformationObject object : asdu.objects()) {
+                    int contactIndex = addresses.indexOf(object.address());
+                    if (contactIndex >= 0) {
+                        interpreter.onEarlyEvent(
+                                station.getId(),
+                                pointIndex,
+                                contactIndex,
+                                ValueDecoder.decodeValue(point, asdu.type(), object));
+                    }
+                }
             }
         }
     }
 
-    private void startStation(StationMonitor monitor, long nowNs) {
-        monitor.recordAnsweredRequest(requireNonNull(startRequestTimeNs));
-        ChangeStream.Header header = new ChangeStream.Header(
-                monitor.getStation().getId(),
-                epoch,
-                cluster.incarnation(),
-                true,
-                monitor.getStation().settings().getMaxCommandDelayMs());
-        // A station that returns to the model keeps its epoch, so its sequence numbers continue after a gap.
-        ChangeStream previous = findStream(header.station());
-        long minSequence = previous == null ? 0 : previous.getSequence() + 1;
+    private void startStations(long nowNs) {
+        for (ConfiguredStation station : outstation.stations()) {
+            if (cluster.stations().containsKey(station.getId())) {
+                startStation(station, nowNs);
+            } else if (cluster.hasCatalog()) {
+                interpreter.onIgnoredStation(station.getId());
+            }
+        }
+    }
+
+    private void startStation(ConfiguredStation station, long nowNs) {
         transfer.addStation(
-                new StationReadings(
-                        monitor,
-                        idleDetector,
-                        (sequence, image) -> startStream(header, Math.max(sequence, minSequence), image)),
-                nowNs);
+                station, interpreter.onStationStart(station.getId(), requireNonNull(startRequestTimeNs)), nowNs);
     }
 
     private void checkCluster(long nowNs) {
@@ -328,28 +373,23 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         if (latest.incarnation() != cluster.incarnation()) {
             throw new InvalidInputException("the cluster has a new incarnation, which needs a new epoch");
         }
-        if (monitors.stream().noneMatch(monitor -> isInModel(monitor, latest))) {
+        if (outstation.listStationIds().stream().noneMatch(latest.stations()::containsKey)) {
             throw new InvalidInputException("a model update removed every station of this connection");
         }
         cluster = latest;
-        for (StationMonitor monitor : monitors) {
-            String station = monitor.getStation().getId();
-            if (!isInModel(monitor, latest)) {
+        for (ConfiguredStation configured : outstation.stations()) {
+            String station = configured.getId();
+            if (!latest.stations().containsKey(station)) {
                 transfer.removeStation(station);
             } else if (link.isStarted() && !transfer.hasStation(station)) {
                 if (transfer.mayReceiveUntrackedReply(nowNs)) {
                     throw new InvalidInputException(
                             "a model update added station '" + station + "' during an interrogation of the SCADA");
                 }
-                // Its events were ignored meanwhile, so earlier ones are outdated.
-                monitor.discardEvents();
-                startStation(monitor, nowNs);
+                interpreter.onIgnoredStation(station);
+                startStation(configured, nowNs);
             }
         }
-    }
-
-    private static boolean isInModel(StationMonitor monitor, ClusterView cluster) {
-        return cluster.stations().containsKey(monitor.getStation().getId());
     }
 
     private String describeStartSettings() {
@@ -361,10 +401,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     private void setProblem(@Nullable String problem) {
-        monitors.forEach(monitor -> monitor.setProblem(problem));
+        outstation.stations().forEach(station -> interpreter.onProblem(station.getId(), problem));
     }
 
-    private long toStationClockMs(long monotonicTimeNs) {
+    @Override
+    public long toStationClockMs(long monotonicTimeNs) {
         return NANOSECONDS.toMillis(monotonicTimeNs - clockOriginNs);
     }
 }

@@ -9,6 +9,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -36,10 +37,10 @@ final class Poller {
     private final MissingPointReader reader;
     private final UnterminatedReply unterminatedReply = new UnterminatedReply();
     private final AmbiguousRequests ambiguousRequests = new AmbiguousRequests();
-    private final Map<Integer, MonitoredObject> objectsByAddress = new LinkedHashMap<>();
+    private final Map<Integer, PolledObject> objectsByAddress = new LinkedHashMap<>();
 
     /** Data before the confirmation. It belongs to the reply only if the termination follows without a confirmation. */
-    private final Map<MonitoredObject, Integer> earlyValues = new LinkedHashMap<>();
+    private final Map<PolledObject, Integer> earlyValues = new LinkedHashMap<>();
 
     private Phase phase = Phase.IDLE;
     private int qualifier;
@@ -82,12 +83,12 @@ final class Poller {
         lastCompletionNs = nowNs;
     }
 
-    void addObject(MonitoredObject object) {
+    void addObject(PolledObject object) {
         objectsByAddress.put(object.getAddress(), object);
     }
 
     /** Without objects, only the interrogations of other masters are sent. They are tracked in case objects are added. */
-    void removeObject(MonitoredObject object) {
+    void removeObject(PolledObject object) {
         objectsByAddress.remove(object.getAddress());
         earlyValues.remove(object);
         unterminatedReply.removeObject(object.getAddress());
@@ -297,21 +298,20 @@ final class Poller {
             lastResponseNs = nowNs;
         }
         for (InformationObject received : asdu.objects()) {
-            MonitoredObject object = objectsByAddress.get(received.address());
+            PolledObject object = objectsByAddress.get(received.address());
             if (object == null) {
                 continue;
             }
             unterminatedReply.acceptObject(cause, received.address(), phase == Phase.CONFIRMED);
             int value = object.decodeValue(asdu.type(), received);
-            if (isEvent && asdu.type().hasTimeTag()) {
-                object.applyTimeTag(received.timeTag(), sender, nowNs);
-            }
             boolean isOwnRead = cause == Cause.REQUESTED && !reader.acceptRelayedResponse(received.address());
             boolean isReadReply = isOwnRead && reader.acceptResponse(received.address(), nowNs);
             isOwnResponse |= isReadReply || (isOwnRead && reader.acceptOverdueResponse(received.address()));
             if (isReadReply || (cause == qualifier && phase == Phase.CONFIRMED)) {
                 applyReply(object, value, nowNs);
-            } else if (isEvent ? object.applyEvent(value, nowNs) : object.applyUndatedValue(value)) {
+            } else if (isEvent
+                    ? object.acceptEvent(value, asdu.type().hasTimeTag() ? received.timeTag() : null, sender, nowNs)
+                    : object.acceptUndatedValue(value)) {
                 schedule.requestEarlyPoll();
             }
             if (cause == qualifier && phase == Phase.REQUESTED) {
@@ -319,6 +319,16 @@ final class Poller {
             }
         }
         return isOwnResponse;
+    }
+
+    /** Makes the listed objects among {@code addresses} unknown, because their data has a type that cannot be decoded. */
+    void acceptUnsupportedType(int typeId, IntList addresses, long nowNs) {
+        for (int index = 0; index < addresses.size(); index++) {
+            PolledObject object = objectsByAddress.get(addresses.getInt(index));
+            if (object != null && object.acceptUnsupportedType(typeId, nowNs)) {
+                schedule.requestEarlyPoll();
+            }
+        }
     }
 
     /** Returns why polls do not keep the readings fresh, with the setting that would help. */
@@ -368,7 +378,7 @@ final class Poller {
         isDiscarded = ambiguousRequests.isReplyUndated();
         isSurplusReply = false;
         isPublished = false;
-        objectsByAddress.values().forEach(MonitoredObject::startPoll);
+        objectsByAddress.values().forEach(PolledObject::startPoll);
         if (!settings.expectsInterrogationTermination()) {
             unterminatedReply.startReply(qualifier, objectsByAddress.keySet());
         }
@@ -398,10 +408,10 @@ final class Poller {
         recordEndOfReply(nowNs);
     }
 
-    private void applyReply(MonitoredObject object, int value, long nowNs) {
+    private void applyReply(PolledObject object, int value, long nowNs) {
         if (isDiscarded
-                ? object.applyUndatedValue(value)
-                : object.applyReply(value, ambiguousRequests.getReplyTimeNs(), nowNs)) {
+                ? object.acceptUndatedValue(value)
+                : object.acceptReply(value, ambiguousRequests.getReplyTimeNs(), nowNs)) {
             schedule.requestEarlyPoll();
         }
     }
@@ -410,7 +420,7 @@ final class Poller {
         phase = Phase.READING;
         if (settings.readsMissingPoints() && !isDiscarded) {
             objectsByAddress.values().stream()
-                    .filter(MonitoredObject::isAwaitingReply)
+                    .filter(PolledObject::isAwaitingReply)
                     .forEach(object -> reader.addRead(object.getAddress(), nowNs));
         }
     }
@@ -433,13 +443,13 @@ final class Poller {
     }
 
     private boolean hasAllObjects() {
-        return objectsByAddress.values().stream().noneMatch(MonitoredObject::isAwaitingReply);
+        return objectsByAddress.values().stream().noneMatch(PolledObject::isAwaitingReply);
     }
 
     private void publishReply() {
         if (!isDiscarded && !isPublished) {
             isPublished = true;
-            objectsByAddress.values().forEach(MonitoredObject::finishPoll);
+            objectsByAddress.values().forEach(PolledObject::finishPoll);
             completionListener.accept(ambiguousRequests.getReplyTimeNs());
         }
     }

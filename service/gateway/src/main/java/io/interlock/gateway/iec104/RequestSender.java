@@ -1,7 +1,9 @@
 package io.interlock.gateway.iec104;
 
+import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.iec104.asdu.Asdu;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
 /** The sending side of a connection, for the requests that the gateway originates. */
 interface RequestSender {
@@ -12,6 +14,9 @@ interface RequestSender {
 
     /** Returns the current time in {@code zone} as a time tag. */
     long createTimeTag(ZoneId zone);
+
+    /** Returns null if {@code timeTag}, which is in {@code zone}, is invalid. */
+    ObjectListener.@Nullable EventTime decodeTimeTag(long timeTag, ZoneId zone);
 
     /** Has the connection send its due requests after {@code delayNs}, in addition to its periodic timer. */
     void scheduleTimer(long delayNs);

@@ -34,7 +34,7 @@ public interface StationChannel {
     boolean isAwaitingBroadcastReply();
 
     /** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
-    boolean isBlockingStation();
+    boolean isAcknowledgementDue();
 
     /** Returns true if the connection sends no polls yet, because the gateway has no catalog. */
     boolean isAwaitingCatalog();

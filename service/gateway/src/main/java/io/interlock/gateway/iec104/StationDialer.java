@@ -1,6 +1,7 @@
 package io.interlock.gateway.iec104;
 
 import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
@@ -34,7 +35,7 @@ final class StationDialer implements Cancellable {
     private final Iec104Driver driver;
     private final Outstation outstation;
     private final Network network;
-    private final List<StationMonitor> monitors;
+    private final OutstationListener interpreter;
     private final ConnectionListener listener;
     private volatile boolean isCancelled;
 
@@ -50,10 +51,7 @@ final class StationDialer implements Cancellable {
         this.driver = driver;
         this.outstation = outstation;
         this.network = network;
-        monitors = outstation.stations().stream()
-                .map(station -> new StationMonitor(
-                        station, loop, context.alarms(), context.diagnoses(), context.commandObservers()))
-                .toList();
+        interpreter = driver.listenerFactory().createInterpreter(outstation, context, loop);
         listener = driver.listenerFactory().createListener(outstation, context, loop);
     }
 
@@ -77,8 +75,7 @@ final class StationDialer implements Cancellable {
             return;
         }
         if (!listener.tryStartDialing()) {
-            monitors.forEach(monitor -> monitor.setProblem(
-                    "this gateway dials only to take over, so that it does not evict the active connection"));
+            setProblem("this gateway dials only to take over, so that it does not evict the active connection");
             loop.schedule(SUSPENSION_CHECK_INTERVAL_NS, this::startAttempt);
             return;
         }
@@ -88,6 +85,10 @@ final class StationDialer implements Cancellable {
                 () -> attempt.onClose("t0 expired"));
         Identity identity = new Identity(Identity.Role.STATION, stationIds.get(expectedStationIndex));
         network.connect(loop, outstation.getSettings().address(), identity, LinkLayer.FRAMING, attempt);
+    }
+
+    private void setProblem(String problem) {
+        outstation.listStationIds().forEach(station -> interpreter.onProblem(station, problem));
     }
 
     private boolean hasCatalog() {
@@ -102,9 +103,10 @@ final class StationDialer implements Cancellable {
                 : reason + "; check address";
         // Reporting one attempt of each round keeps the text constant.
         if (expectedStationIndex == 0) {
-            monitors.forEach(monitor -> monitor.setProblem(problem));
+            setProblem(problem);
         }
-        expectedStationIndex = (expectedStationIndex + 1) % monitors.size();
+        expectedStationIndex =
+                (expectedStationIndex + 1) % outstation.stations().size();
     }
 
     private final class Attempt implements ConnectionHandler {
@@ -128,7 +130,8 @@ final class StationDialer implements Cancellable {
                 return;
             }
 
-            session = new Iec104Connection(context, loop, driver, outstation, monitors, listener, hadSurplusResponse);
+            session =
+                    new Iec104Connection(context, loop, driver, outstation, interpreter, listener, hadSurplusResponse);
             session.onOpen(connection);
         }
 
@@ -151,7 +154,6 @@ final class StationDialer implements Cancellable {
             if (session != null) {
                 session.onClose(reason);
                 hadSurplusResponse = session.hasSurplusResponse();
-                monitors.forEach(StationMonitor::recordTransferEnd);
             } else {
                 reportFailure(reason);
             }

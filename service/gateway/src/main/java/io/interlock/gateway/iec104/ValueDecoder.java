@@ -1,9 +1,8 @@
 package io.interlock.gateway.iec104;
 
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
+import static io.interlock.gateway.stream.RawValue.toPosition;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_FAULTY_VALUE;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 
 import io.interlock.gateway.stream.RawValue;
 import io.interlock.iec104.asdu.AsduType;
@@ -32,25 +31,6 @@ final class ValueDecoder {
             case OVERFLOW, PASS_THROUGH ->
                 throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };
-    }
-
-    /** Combines the positions that the two contacts of a pair indicate, as a double point would. */
-    static int combineContacts(int byClosedContact, int byOpenContact) {
-        int badQuality = RawValue.getBadQuality(false);
-        if (byClosedContact == byOpenContact) {
-            return byClosedContact;
-        }
-        if (byClosedContact == RawValue.UNCONFIRMED || byOpenContact == RawValue.UNCONFIRMED) {
-            return RawValue.UNCONFIRMED;
-        }
-        if (byClosedContact == badQuality || byOpenContact == badQuality) {
-            return badQuality;
-        }
-        return byClosedContact == SWITCH_STATE_OPEN_VALUE ? SWITCH_STATE_INTERMEDIATE_VALUE : SWITCH_STATE_FAULTY_VALUE;
-    }
-
-    static int toPosition(boolean isClosed) {
-        return isClosed ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE;
     }
 
     private static int decodeDoublePoint(InformationObject object, boolean isInverted) {

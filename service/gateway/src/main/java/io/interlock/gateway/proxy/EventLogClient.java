@@ -141,10 +141,10 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
 
     /**
      * Passes true to {@code listener} once the leader or another gateway has {@code update}, or false if another gateway has claimed the log.
-     * The listener replaces one of the same station whose update is still unsent. If {@code isBlockingStation} and the leader is
+     * The listener replaces one of the same station whose update is still unsent. If {@code isAcknowledgementDue} and the leader is
      * slow, the other gateways get the update directly too.
      */
-    void submitUpdate(EventLogUpdate update, boolean isBlockingStation, Consumer<Boolean> listener) {
+    void submitUpdate(EventLogUpdate update, boolean isAcknowledgementDue, Consumer<Boolean> listener) {
         leader.getLoop().execute(() -> {
             String station = update.station();
             EventLog log = getLog(station);
@@ -156,7 +156,7 @@ public final class EventLogClient implements LeaderChannel.Listener, PeerEventLo
             log.applyUpdate(update);
             ownStations.add(station);
             outdatedStations.remove(station);
-            peers.submitLog(station, listener, isBlockingStation && isLeaderSlow());
+            peers.submitLog(station, listener, isAcknowledgementDue && isLeaderSlow());
             sender.markChanged(station);
             unsentListenersByStation.put(station, listener);
             scheduleReport();

@@ -162,7 +162,7 @@ final class EventReplicator {
         if (!hasUnsubmittedEvents) {
             return;
         }
-        if (phase == Phase.IDLE && (!hasSubmittedSinceTimer || channel.isBlockingStation())) {
+        if (phase == Phase.IDLE && (!hasSubmittedSinceTimer || channel.isAcknowledgementDue())) {
             submitChanges();
         } else if (!isBatchScheduled && canSubmitAhead()) {
             isBatchScheduled = true;
@@ -177,7 +177,7 @@ final class EventReplicator {
 
     /** Waiting for the confirmation of the previous update would withhold a frame for two round trips. */
     private boolean canSubmitAhead() {
-        return phase == Phase.AWAITING_CONFIRMATION && !isConfirmationOverdue() && channel.isBlockingStation();
+        return phase == Phase.AWAITING_CONFIRMATION && !isConfirmationOverdue() && channel.isAcknowledgementDue();
     }
 
     /** Leaves the buffered events to the next connection. */
@@ -244,7 +244,7 @@ final class EventReplicator {
         proxy.eventLogs()
                 .submitUpdate(
                         update,
-                        channel.isBlockingStation(),
+                        channel.isAcknowledgementDue(),
                         isStored -> proxy.loop().execute(() -> handleResult(submission, isStored)));
     }
 

@@ -19,6 +19,40 @@ public final class RawValue {
         return isSensor ? StationProtocol.BAD_QUALITY_VOLTS : SwitchState.SWITCH_STATE_BAD_QUALITY_VALUE;
     }
 
+    public static int toPosition(boolean isClosed) {
+        return isClosed ? SwitchState.SWITCH_STATE_CLOSED_VALUE : SwitchState.SWITCH_STATE_OPEN_VALUE;
+    }
+
+    /** Combines the positions that the two contacts of a pair indicate, as a double point would. */
+    public static int combineContacts(int byClosedContact, int byOpenContact) {
+        int badQuality = getBadQuality(false);
+        if (byClosedContact == byOpenContact) {
+            return byClosedContact;
+        }
+        if (byClosedContact == UNCONFIRMED || byOpenContact == UNCONFIRMED) {
+            return UNCONFIRMED;
+        }
+        if (byClosedContact == badQuality || byOpenContact == badQuality) {
+            return badQuality;
+        }
+        return byClosedContact == SwitchState.SWITCH_STATE_OPEN_VALUE
+                ? SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE
+                : SwitchState.SWITCH_STATE_FAULTY_VALUE;
+    }
+
+    /** Returns the value of a point for two reports that differ. A contact that may be in travel has stricter rules. */
+    public static int mergeConflictingValues(boolean isSensor, int rawValue, int otherRawValue) {
+        int intermediate = SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+        return !isSensor && (rawValue == intermediate || otherRawValue == intermediate) ? intermediate : UNCONFIRMED;
+    }
+
+    /** Returns the value to report for {@code rawValue} if no poll proves it. */
+    public static int withholdValue(boolean isSensor, int rawValue) {
+        boolean isUnknown =
+                rawValue == UNCONFIRMED || (!isSensor && rawValue == SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE);
+        return isUnknown ? rawValue : getBadQuality(isSensor);
+    }
+
     static PointValue classifySwitch(int rawValue) {
         return switch (rawValue) {
             case SwitchState.SWITCH_STATE_OPEN_VALUE -> PointValue.OPEN;

@@ -3,6 +3,7 @@ package io.interlock.gateway.iec104;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.iec104.asdu.Asdu;
 import java.time.ZoneId;
 import java.util.Random;
@@ -52,6 +53,11 @@ class PollScheduleTest {
         @Override
         public long createTimeTag(ZoneId zone) {
             return 0;
+        }
+
+        @Override
+        public ObjectListener.EventTime decodeTimeTag(long timeTag, ZoneId zone) {
+            return null;
         }
 
         @Override

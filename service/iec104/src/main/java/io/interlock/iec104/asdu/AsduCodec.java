@@ -1,6 +1,8 @@
 package io.interlock.iec104.asdu;
 
 import io.interlock.core.InvalidInputException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +76,34 @@ public final class AsduCodec {
                 originatorAddress,
                 commonAddress,
                 readObjects(buffer, type, objectCount, isSequence));
+    }
+
+    /**
+     * Returns the object addresses of process data of any type, whose header must be complete. The list is empty for test data, for
+     * other ASDUs, and if the length fits no element size.
+     */
+    public static IntList readMonitoredAddresses(byte[] bytes) {
+        int objectCount = Byte.toUnsignedInt(bytes[1]) & ~SEQUENCE_BIT;
+        boolean isSequence = (bytes[1] & SEQUENCE_BIT) != 0;
+        int bodyBytes = bytes.length - HEADER_BYTES;
+        IntList addresses = new IntArrayList();
+        if (readTypeId(bytes) >= AsduType.C_SC_NA_1.getId()
+                || (bytes[2] & TEST_BIT) != 0
+                || objectCount == 0
+                || bodyBytes < ADDRESS_BYTES * (isSequence ? 1 : objectCount)
+                || (!isSequence && bodyBytes % objectCount != 0)) {
+            return addresses;
+        }
+        for (int index = 0; index < objectCount; index++) {
+            int offset = HEADER_BYTES + (isSequence ? 0 : index * (bodyBytes / objectCount));
+            addresses.add(
+                    readInt(ByteBuffer.wrap(bytes, offset, ADDRESS_BYTES), ADDRESS_BYTES) + (isSequence ? index : 0));
+        }
+        return addresses;
+    }
+
+    public static int readTypeId(byte[] bytes) {
+        return Byte.toUnsignedInt(bytes[0]);
     }
 
     /** Returns the cause of transmission of an ASDU of any type, whose header must be complete. */

@@ -81,6 +81,11 @@ public enum PointType {
         return this != OVERFLOW && this != PASS_THROUGH;
     }
 
+    /** Returns true if the only contact of this type shows the target of a close or an opening from the start of the travel. */
+    public boolean showsTargetDuringTravel(boolean isClose) {
+        return this == (isClose ? SINGLE_INVERTED : SINGLE);
+    }
+
     public boolean isReportedAs(AsduType type) {
         return type == untaggedType || type == taggedType || (this == NORMALIZED && type == AsduType.M_ME_ND_1);
     }

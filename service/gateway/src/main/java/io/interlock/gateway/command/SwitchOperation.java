@@ -1,20 +1,14 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.command;
 
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
-import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
-import io.interlock.gateway.stream.ChangeStream;
-import io.interlock.iec104.asdu.Asdu;
-import io.interlock.iec104.asdu.AsduType;
-import io.interlock.iec104.asdu.Cause;
-import io.interlock.iec104.asdu.InformationObject;
-import io.interlock.iec104.pointlist.PointList;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
-import java.util.List;
+import io.interlock.gateway.driver.CommandChannel;
+import io.interlock.gateway.driver.CommandResponse;
+import io.interlock.gateway.stream.RawValue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class SwitchOperation {
     private final FieldCommand command;
     private final long operatingTimeMs;
-    private final StationReadings station;
-    private final RequestSender sender;
-    private final @Nullable PointAddress point;
-    private final int address;
+    private final CommandedStation station;
+    private final CommandChannel channel;
     private final CommandEndDetector endDetector;
-
-    /** Null unless the command comes from the SCADA, whose frames the station must check itself. */
-    private final @Nullable CommandFrames scadaFrames;
 
     private Phase phase = Phase.WAITING;
     private long phaseStartMs;
@@ -75,27 +64,17 @@ final class SwitchOperation {
         ENDED
     }
 
-    SwitchOperation(
-            FieldCommand command,
-            long operatingTimeMs,
-            @Nullable CommandFrames scadaFrames,
-            StationReadings station,
-            RequestSender sender) {
-        this.scadaFrames = scadaFrames;
+    SwitchOperation(FieldCommand command, long operatingTimeMs, CommandChannel channel, CommandedStation station) {
         this.command = command;
         this.operatingTimeMs = operatingTimeMs;
+        this.channel = channel;
         this.station = station;
-        this.sender = sender;
-        point = station.findAddresses(command.device());
-        endDetector = new CommandEndDetector(command, point, operatingTimeMs);
-        if (point == null) {
-            address = PointList.NO_ADDRESS;
-        } else if (scadaFrames != null) {
-            // The SCADA may also use the synchronize address for a command without synchronize, such as an opening.
-            address = scadaFrames.execute().objects().getFirst().address();
-        } else {
-            address = command.synchronize() ? point.synchronizeAddress() : point.commandAddress();
-        }
+        endDetector = new CommandEndDetector(
+                command, channel.describeObstacle() == null && channel.showsTargetDuringTravel(), operatingTimeMs);
+    }
+
+    boolean isWindowOpen() {
+        return channel.isWindowOpen();
     }
 
     Phase getPhase() {
@@ -130,11 +109,9 @@ final class SwitchOperation {
 
     /** Ends a command that the configuration does not allow to be sent. */
     void rejectIfUnsendable() {
-        if (station.getSettings().isShadow()) {
-            rejectCommand("the station is in shadow mode");
-        } else if (address == PointList.NO_ADDRESS) {
-            rejectCommand("the point list has no " + (command.synchronize() ? "synchronize_address" : "command_address")
-                    + " for the device");
+        String obstacle = channel.describeObstacle();
+        if (obstacle != null) {
+            rejectCommand(obstacle);
         }
     }
 
@@ -145,29 +122,27 @@ final class SwitchOperation {
     }
 
     void startHandshake(long nowMs) {
-        hasReportedTarget = station.watchPosition(command.device(), isClose());
+        hasReportedTarget = watchTarget();
         hasReportedTargetSinceExecute = hasReportedTarget;
         evidence = new MovementEvidence(command, station, nowMs);
         station.setValueListener(command.device(), this::applyValue);
-        sendActivation(usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
+        sendActivation(channel.usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
     }
 
     /** Sends the execute of a confirmed select, or cancels the select at the deadline. Call it after each frame. */
     void advanceHandshake(long nowMs) {
         if (isSelectOutstanding() && nowMs > getDeadlineMs()) {
-            sendRequest(Cause.DEACTIVATION, InformationObject.SELECT);
+            channel.sendStep(CommandChannel.Step.CANCEL);
             if (phase == Phase.SELECTED) {
                 abortHandshake(CommandStatus.ACKNOWLEDGED, "the execute could not be sent before the deadline", nowMs);
             } else {
                 abortHandshake(
                         CommandStatus.UNKNOWN,
                         "the select was not confirmed before the deadline; if that persists, check "
-                                + (scadaFrames == null
-                                        ? "timeZone, commandTimeTags and directExecute"
-                                        : "the SCADA's clock"),
+                                + channel.describeSelectSettings(),
                         nowMs);
             }
-        } else if (phase == Phase.SELECTED && sender.isWindowOpen()) {
+        } else if (phase == Phase.SELECTED && channel.isWindowOpen()) {
             sendActivation(Phase.EXECUTING, nowMs);
         } else if (getEvidence().evaluateEvents(nowMs)) {
             repeatStatus();
@@ -176,16 +151,12 @@ final class SwitchOperation {
         }
     }
 
-    /** Ignores the time tag and the qualifier, which stations replace in their responses. */
-    boolean matchesResponse(Asdu response) {
-        InformationObject object = response.objects().getFirst();
-        return hasCommonAddress(response.commonAddress())
-                && object.address() == address
-                && object.getDoubleState() == encodeState();
+    boolean matchesResponse(CommandResponse response) {
+        return response.commandKey() == channel.getCommandKey();
     }
 
-    boolean hasCommonAddress(int commonAddress) {
-        return requireNonNull(point).commonAddress() == commonAddress;
+    boolean hasPollGroup(int pollGroup) {
+        return channel.getPollGroup() == pollGroup;
     }
 
     /**
@@ -193,9 +164,9 @@ final class SwitchOperation {
      *
      * @param isAmbiguous true if it may answer an earlier command instead
      */
-    boolean acceptResponse(Asdu response, boolean isAmbiguous, long nowMs) {
-        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
-        boolean isSelect = !isTermination && response.objects().getFirst().isSelect();
+    boolean acceptResponse(CommandResponse response, boolean isAmbiguous, long nowMs) {
+        boolean isTermination = response.kind() == CommandResponse.Kind.TERMINATION;
+        boolean isSelect = response.kind() == CommandResponse.Kind.SELECT_CONFIRMATION;
         boolean provesOperation = isTermination && !response.isRejection() && !isAmbiguous;
         if (phase == Phase.ABORTED && provesOperation && getEvidence().maySelectOperate()) {
             recordTermination(nowMs);
@@ -205,10 +176,7 @@ final class SwitchOperation {
             return true;
         }
         boolean isExpected = isSelect ? phase == Phase.SELECTING : phase == Phase.EXECUTING || phase == Phase.CONFIRMED;
-        if (!isExpected
-                || !(isTermination
-                        || response.cause() == Cause.ACTIVATION_CONFIRMATION
-                        || Cause.isError(response.cause()))) {
+        if (!isExpected) {
             return false;
         }
         if (isTermination) {
@@ -219,10 +187,10 @@ final class SwitchOperation {
         } else if (!isSelect && !response.isRejection()) {
             getEvidence().recordExecuteConfirmation(phase == Phase.EXECUTING, nowMs);
             if (phase == Phase.EXECUTING) {
-                hasReportedTargetSinceExecute = station.watchPosition(command.device(), isClose());
+                hasReportedTargetSinceExecute = watchTarget();
             }
         }
-        boolean isFirstFrame = isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
+        boolean isFirstFrame = isSelect || (phase == Phase.EXECUTING && channel.usesDirectExecute());
         if (!response.isRejection()) {
             if (isSelect) {
                 getEvidence().recordSelectConfirmation();
@@ -233,9 +201,9 @@ final class SwitchOperation {
         } else if (isTermination) {
             abortHandshake(CommandStatus.ACKNOWLEDGED, "the station terminated the command without success", nowMs);
         } else if (isFirstFrame && !isAmbiguous) {
-            rejectCommand(describeRejection(response, isSelect));
+            rejectCommand(channel.describeRejection(response));
         } else {
-            abortHandshake(CommandStatus.ACKNOWLEDGED, describeRejection(response, isSelect), nowMs);
+            abortHandshake(CommandStatus.ACKNOWLEDGED, channel.describeRejection(response), nowMs);
         }
         return true;
     }
@@ -247,8 +215,7 @@ final class SwitchOperation {
         }
         if (sendTimeMs <= phaseStartMs) {
             // A poll that preceded the confirmation proves no failure, but it can show the arrival.
-            if (phase == Phase.CONFIRMED
-                    && station.getRawValue(command.device()) == ValueDecoder.toPosition(isClose())) {
+            if (phase == Phase.CONFIRMED && station.getRawValue(command.device()) == RawValue.toPosition(isClose())) {
                 recordArrival();
             }
             return;
@@ -258,7 +225,7 @@ final class SwitchOperation {
         }
         isOperatingTimeOver = sendTimeMs - receivedByMs >= operatingTimeMs;
         int position = station.getRawValue(command.device());
-        boolean isAtTarget = position == ValueDecoder.toPosition(isClose());
+        boolean isAtTarget = position == RawValue.toPosition(isClose());
         if (phase == Phase.ABORTED && isBreakerOpening() && getEvidence().evaluatePollAfterAbort(sendTimeMs)) {
             repeatStatus();
         }
@@ -272,7 +239,7 @@ final class SwitchOperation {
             recordArrival();
         } else if (phase == Phase.EXECUTING && position == SWITCH_STATE_INTERMEDIATE_VALUE) {
             confirmExecute(nowMs);
-        } else if (isOperatingTimeOver && phase == Phase.ABORTED && position == ValueDecoder.toPosition(!isClose())) {
+        } else if (isOperatingTimeOver && phase == Phase.ABORTED && position == RawValue.toPosition(!isClose())) {
             endInOriginalPosition();
         } else if (isOperatingTimeOver && isPending) {
             isPending = false;
@@ -282,23 +249,14 @@ final class SwitchOperation {
 
     void repeatStatus() {
         if (status != null) {
-            ChangeStream stream = station.getStream();
-            stream.appendCommandStatus(
-                    new CommandReport(
-                            stream.getSequence() + 1,
-                            command.permitId(),
-                            status,
-                            detail,
-                            isPending,
-                            evidence != null && evidence.explainsMovement()),
-                    command.device());
+            station.reportStatus(command, status, detail, isPending, evidence != null && evidence.explainsMovement());
         }
     }
 
     /** Handles a new value of the switch before the stream reports it, until a later command for that switch starts. */
     private void applyValue(int rawValue) {
         getEvidence().recordValue(rawValue);
-        if (rawValue == ValueDecoder.toPosition(isClose())) {
+        if (rawValue == RawValue.toPosition(isClose())) {
             if (phase == Phase.EXECUTING && hasPolledSinceExecute.getAsBoolean()) {
                 // The station sends no confirmation, and only a movement after the acknowledgement is the command's.
                 recordArrival();
@@ -306,7 +264,7 @@ final class SwitchOperation {
         } else if (hasArrived && phase != Phase.ENDED && !isPending && !endDetector.isTerminated()) {
             // Something else may have caused the arrival. The permit has ended, so only a snapshot protects the switch.
             acknowledgeCommand(true);
-            station.getStream().requestSnapshot();
+            station.requestSnapshot();
         }
     }
 
@@ -320,7 +278,7 @@ final class SwitchOperation {
     }
 
     private void recordArrival() {
-        hasArrived = !CommandEndDetector.canOutlastTarget(command, point);
+        hasArrived = !CommandEndDetector.canOutlastTarget(command, channel.showsTargetDuringTravel());
         // A station that operates on the select must not get the execute too.
         phase = phase == Phase.ABORTED ? phase : Phase.CONFIRMED;
         acknowledgeCommand(!hasArrived);
@@ -334,17 +292,6 @@ final class SwitchOperation {
 
     private MovementEvidence getEvidence() {
         return requireNonNull(evidence);
-    }
-
-    private String describeRejection(Asdu response, boolean isSelect) {
-        String settings = switch (response.cause()) {
-            case Cause.UNKNOWN_TYPE -> "commandTimeTags and command_type";
-            case Cause.UNKNOWN_COMMON_ADDRESS, Cause.UNKNOWN_OBJECT_ADDRESS -> "the point list and commandTimeTags";
-            default -> "directExecute, commandQualifier, originatorAddress and commandTimeTags";
-        };
-        return "the station rejected the " + (isSelect ? "select" : "execute") + ": "
-                + Cause.describeRejection(response.cause()) + "; if that persists, check "
-                + (scadaFrames == null ? settings : "the SCADA's command");
     }
 
     /** A breaker that closes and trips between two polls has executed the command. */
@@ -376,40 +323,18 @@ final class SwitchOperation {
     private void sendActivation(Phase newPhase, long nowMs) {
         setPhase(newPhase, nowMs);
         if (newPhase == Phase.EXECUTING) {
-            hasPolledSinceExecute = station.watchPolls(command.device());
-            hasReportedTargetSinceExecute = station.watchPosition(command.device(), isClose());
-            getEvidence().recordExecute(usesDirectExecute(), nowMs);
+            hasPolledSinceExecute = ReportCounts.watchAnyContact(
+                    station.listReportCounts(command.device()), ReportCounts::getPollCount);
+            hasReportedTargetSinceExecute = watchTarget();
+            getEvidence().recordExecute(channel.usesDirectExecute(), nowMs);
         }
-        sendRequest(Cause.ACTIVATION, newPhase == Phase.SELECTING ? InformationObject.SELECT : 0);
+        channel.sendStep(newPhase == Phase.SELECTING ? CommandChannel.Step.SELECT : CommandChannel.Step.OPERATE);
     }
 
-    private void sendRequest(int cause, int selectBit) {
-        if (scadaFrames != null) {
-            sender.sendAsdu((selectBit == 0 ? scadaFrames.execute() : requireNonNull(scadaFrames.select()))
-                    .createReply(cause, false));
-            return;
-        }
-        Iec104Station settings = station.getSettings();
-        AsduType type = requireNonNull(point).commandType().getAsduType(settings.usesCommandTimeTags());
-        InformationObject object = new InformationObject(
-                address,
-                selectBit | settings.getCommandQualifierBits(point) | encodeState(),
-                0,
-                sender.createTimeTag(settings.getZone()));
-        sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object))
-                .withOriginatorAddress(settings.getOriginatorAddress()));
-    }
-
-    private int encodeState() {
-        return scadaFrames == null
-                ? requireNonNull(point).commandType().encodeState(isClose())
-                : scadaFrames.execute().objects().getFirst().getDoubleState();
-    }
-
-    private boolean usesDirectExecute() {
-        return scadaFrames == null
-                ? station.getSettings().usesDirectExecute(requireNonNull(point))
-                : scadaFrames.select() == null;
+    /** Returns a test for whether the switch has reported the target position, however briefly, since this call. */
+    private BooleanSupplier watchTarget() {
+        return ReportCounts.watchEachContact(
+                station.listReportCounts(command.device()), contact -> contact.getPositionCount(isClose()));
     }
 
     private boolean isBreakerOpening() {

@@ -1,4 +1,4 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;

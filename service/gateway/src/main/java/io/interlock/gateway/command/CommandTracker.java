@@ -1,18 +1,17 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.command;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
-import io.interlock.core.api.telemetry.StationReport.CommandReport;
-import io.interlock.gateway.iec104.SwitchOperation.Phase;
-import io.interlock.iec104.asdu.Asdu;
-import io.interlock.iec104.asdu.Cause;
+import io.interlock.gateway.command.SwitchOperation.Phase;
+import io.interlock.gateway.driver.CommandChannel;
+import io.interlock.gateway.driver.CommandListener;
+import io.interlock.gateway.driver.CommandResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the commands of one connection, because many stations hold one selection at a time.
@@ -20,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A station cannot detect a duplicate, so this class does. A command names the random epoch of one connection of one
  * gateway, and that connection creates at most one operation for each permit.
  */
-final class CommandSequencer {
+public final class CommandTracker implements CommandListener {
     private static final int MAX_OPERATIONS = 1024;
     private static final int MAX_WAITING = 64;
 
-    private final RequestSender sender;
     private final SequencedMap<String, SwitchOperation> operationsByPermit = new LinkedHashMap<>();
     private final Deque<SwitchOperation> waiting = new ArrayDeque<>();
 
@@ -33,29 +31,17 @@ final class CommandSequencer {
 
     private long latestEvictedDeadlineMs = Long.MIN_VALUE;
 
-    CommandSequencer(RequestSender sender) {
-        this.sender = sender;
-    }
-
     /** Accepts a command of this connection's epoch. A duplicate only repeats the status. */
-    void submitCommand(
-            FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames, StationReadings station) {
+    public void submitCommand(
+            FieldCommand command, long operatingTimeMs, CommandChannel channel, CommandedStation station) {
         SwitchOperation known = operationsByPermit.get(command.permitId());
         if (known != null) {
             known.repeatStatus();
         } else if (command.deadlineStationClockMs() <= latestEvictedDeadlineMs) {
-            station.getStream()
-                    .appendCommandStatus(
-                            new CommandReport(
-                                    station.getStream().getSequence() + 1,
-                                    command.permitId(),
-                                    CommandStatus.UNKNOWN,
-                                    "the gateway no longer has a record of the command",
-                                    false,
-                                    false),
-                            command.device());
+            station.reportStatus(
+                    command, CommandStatus.UNKNOWN, "the gateway no longer has a record of the command", false, false);
         } else {
-            SwitchOperation operation = new SwitchOperation(command, operatingTimeMs, scadaFrames, station, sender);
+            SwitchOperation operation = new SwitchOperation(command, operatingTimeMs, channel, station);
             operationsByPermit.put(command.permitId(), operation);
             if (operationsByPermit.size() > MAX_OPERATIONS) {
                 evictOperation(operation);
@@ -80,30 +66,32 @@ final class CommandSequencer {
         latestEvictedDeadlineMs = Math.max(latestEvictedDeadlineMs, evicted.getDeadlineMs());
     }
 
-    /** Expires commands and sends their next frames. Call it after each command, frame and timer. */
-    void advanceQueue(long nowMs) {
+    @Override
+    public void advanceCommands(long nowMs) {
         for (SwitchOperation operation : unresolved) {
             operation.advanceHandshake(nowMs);
         }
         while (!waiting.isEmpty() && nowMs > waiting.getFirst().getDeadlineMs()) {
             waiting.removeFirst().rejectCommand("the deadline passed before the command was sent");
         }
-        if (!waiting.isEmpty() && sender.isWindowOpen() && !mustWait(waiting.getFirst(), nowMs)) {
+        if (!waiting.isEmpty() && waiting.getFirst().isWindowOpen() && !mustWait(waiting.getFirst(), nowMs)) {
             unresolved.add(waiting.removeFirst());
             unresolved.getLast().startHandshake(nowMs);
         }
     }
 
-    boolean isSelectOutstanding() {
+    @Override
+    public boolean isSelectOutstanding() {
         return !unresolved.isEmpty() && unresolved.getLast().isSelectOutstanding();
     }
 
     /** Gives {@code response} to the newest operation that expects it. */
-    void acceptResponse(Asdu response, long nowMs) {
+    @Override
+    public void onResponse(CommandResponse response, long nowMs) {
         List<SwitchOperation> candidates = unresolved.stream()
                 .filter(operation -> operation.matchesResponse(response))
                 .toList();
-        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
+        boolean isTermination = response.kind() == CommandResponse.Kind.TERMINATION;
         for (SwitchOperation operation : candidates.reversed()) {
             boolean isAmbiguous = candidates.stream()
                     .anyMatch(other -> !other.equals(operation)
@@ -115,10 +103,11 @@ final class CommandSequencer {
         removeEndedOperations();
     }
 
-    /** Ends the operations whose result is shown by a poll of {@code commonAddress} that was sent at {@code sendTimeMs}. */
-    void applyPoll(int commonAddress, long sendTimeMs, long nowMs) {
+    /** Ends the operations whose result is shown by a poll of {@code pollGroup} that was sent at {@code sendTimeMs}. */
+    @Override
+    public void onPollEnd(int pollGroup, long sendTimeMs, long nowMs) {
         for (SwitchOperation operation : unresolved) {
-            if (operation.hasCommonAddress(commonAddress)) {
+            if (operation.hasPollGroup(pollGroup)) {
                 operation.applyPoll(sendTimeMs, nowMs);
             }
         }

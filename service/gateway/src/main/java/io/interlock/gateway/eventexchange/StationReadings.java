@@ -1,33 +1,40 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
+import io.interlock.gateway.command.CommandEndDetector;
+import io.interlock.gateway.command.CommandTracker;
+import io.interlock.gateway.command.CommandedStation;
+import io.interlock.gateway.command.ReportCounts;
+import io.interlock.gateway.driver.CommandChannel;
+import io.interlock.gateway.driver.ObjectListener;
+import io.interlock.gateway.driver.PointLayout;
+import io.interlock.gateway.driver.StationConnection;
+import io.interlock.gateway.driver.StationListener;
 import io.interlock.gateway.driver.StationProfile;
+import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.RawValue;
+import io.interlock.gateway.stream.StationWatermark;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import java.util.function.LongUnaryOperator;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The readings of one station on one connection, and the stream that reports them. */
-final class StationReadings {
+final class StationReadings implements StationListener, CommandedStation {
     private static final long MIN_INITIAL_BACKLOG_NS = SECONDS.toNanos(2);
 
     /** Ends the backlog of a station that is never idle. */
@@ -35,8 +42,9 @@ final class StationReadings {
 
     private final StationMonitor monitor;
     private final StationProfile profile;
-    private final IdleDetector idleDetector;
-    private final BiFunction<Long, PointImage, ChangeStream> streamFactory;
+    private final StationConnection connection;
+    private final CommandTracker commands;
+    private final ChangeStream.Header header;
     private final List<Point> points = new ArrayList<>();
     private final Map<String, Point> pointsById = new HashMap<>();
     private final List<MonitoredObject> objects = new ArrayList<>();
@@ -49,7 +57,6 @@ final class StationReadings {
     private StationWatermark watermark;
     private ChangeStream stream;
     private long lastPollStationClockMs;
-    private @Nullable String pointProblem;
 
     /** By common address, when the last event arrived that preceded the first poll, until the station is idle. */
     private final Map<Integer, Long> earlyEventTimesNs = new HashMap<>();
@@ -60,20 +67,19 @@ final class StationReadings {
             int value = objects.getFirst().getRawValue();
             return objects.size() == 1
                     ? value
-                    : ValueDecoder.combineContacts(value, objects.getLast().getRawValue());
+                    : RawValue.combineContacts(value, objects.getLast().getRawValue());
         }
     }
 
-    /** {@code streamFactory} takes the sequence number and the image from which a stream starts. */
-    StationReadings(
-            StationMonitor monitor,
-            IdleDetector idleDetector,
-            BiFunction<Long, PointImage, ChangeStream> streamFactory) {
+    StationReadings(StationMonitor monitor, StationConnection connection, CommandTracker commands) {
         this.monitor = monitor;
-        profile = monitor.getStation().settings().getProfile();
-        this.idleDetector = idleDetector;
-        this.streamFactory = streamFactory;
-        commonAddresses = monitor.getStation().listPolledCommonAddresses();
+        this.connection = connection;
+        this.commands = commands;
+        PointLayout layout = monitor.getStation().createLayout();
+        profile = layout.profile();
+        header = new ChangeStream.Header(
+                layout.station(), connection.getEpoch(), connection.getIncarnation(), true, layout.maxCommandDelayMs());
+        commonAddresses = layout.listPollGroups();
         watermark = createWatermark();
         for (PointAddress row : monitor.getStation().points()) {
             if (row.type().isInModel()) {
@@ -81,14 +87,14 @@ final class StationReadings {
                         row,
                         row.listMonitoredAddresses().stream()
                                 .map(address -> new MonitoredObject(
-                                        this, row, points.size(), address, monitor.getEvent(row.point(), address)))
+                                        this, row, points.size(), monitor.getEvent(row.point(), address)))
                                 .toList());
                 points.add(point);
                 pointsById.put(row.point(), point);
                 objects.addAll(point.objects());
             }
         }
-        stream = streamFactory.apply(0L, createImage());
+        stream = startStream();
         monitor.recordStreamStart(stream);
         monitor.recordTransferStart(this);
     }
@@ -101,7 +107,8 @@ final class StationReadings {
         return monitor.getStation().settings();
     }
 
-    StationProfile getProfile() {
+    @Override
+    public StationProfile getProfile() {
         return profile;
     }
 
@@ -113,63 +120,65 @@ final class StationReadings {
         return objects;
     }
 
-    /** Returns a mismatch between the point list and the last poll, if there is one. */
-    @Nullable
-    String getPointProblem() {
-        return pointProblem;
+    @Override
+    public ObjectListener getObjectListener(int pointIndex, int contactIndex) {
+        return points.get(pointIndex).objects().get(contactIndex);
     }
 
-    @Nullable
-    PointAddress findAddresses(String pointId) {
-        Point point = pointsById.get(pointId);
-        return point == null ? null : point.addresses();
+    @Override
+    public void onCommand(FieldCommand command, long operatingTimeMs, CommandChannel channel) {
+        commands.submitCommand(command, operatingTimeMs, channel, this);
     }
 
-    int getRawValue(String pointId) {
+    @Override
+    public void onRemoval() {
+        stream.endStream();
+        monitor.recordTransferEnd();
+    }
+
+    @Override
+    public void reportStatus(
+            FieldCommand command, CommandStatus status, String detail, boolean isPending, boolean explainsMovement) {
+        stream.appendCommandStatus(
+                new CommandReport(
+                        stream.getSequence() + 1, command.permitId(), status, detail, isPending, explainsMovement),
+                command.device());
+    }
+
+    @Override
+    public void requestSnapshot() {
+        stream.requestSnapshot();
+    }
+
+    @Override
+    public int getRawValue(String pointId) {
         return getReportedValue(requireNonNull(pointsById.get(pointId)));
     }
 
     /** Returns the raw value of {@code point}, but no known one unless the watermark covers its common address. */
     private int getReportedValue(Point point) {
-        int rawValue = point.getRawValue();
-        boolean isSensor = point.addresses().type().isSensor();
-        boolean isUnknown =
-                rawValue == RawValue.UNCONFIRMED || (!isSensor && rawValue == SWITCH_STATE_INTERMEDIATE_VALUE);
-        return isUnknown || !watermark.isExcluded(point.addresses().commonAddress())
-                ? rawValue
-                : RawValue.getBadQuality(isSensor);
+        return watermark.isExcluded(point.addresses().commonAddress())
+                ? RawValue.withholdValue(point.addresses().type().isSensor(), point.getRawValue())
+                : point.getRawValue();
     }
 
-    /** Returns true if each contact of {@code pointId} last showed {@code rawValue}, even in an unconfirmed event. */
-    boolean hasLatestValue(String pointId, int rawValue) {
+    @Override
+    public boolean hasLatestValue(String pointId, int rawValue) {
         return requireNonNull(pointsById.get(pointId)).objects().stream()
                 .allMatch(contact -> contact.getLatestRawValue() == rawValue);
     }
 
-    /** Returns true if {@link MonitoredObject#hasCurrentEvent} holds for each contact of {@code pointId}. */
-    boolean hasCurrentEvent(String pointId, int rawValue) {
+    @Override
+    public boolean hasCurrentEvent(String pointId, int rawValue) {
         return requireNonNull(pointsById.get(pointId)).objects().stream()
                 .allMatch(contact -> contact.hasCurrentEvent(rawValue));
     }
 
-    /** Returns a test for whether switch {@code pointId} has reported the position, however briefly, since this call. */
-    BooleanSupplier watchPosition(String pointId, boolean isClosed) {
-        return watchEachContact(pointId, contact -> contact.getReportCount(isClosed));
-    }
-
-    /** Returns a test for whether {@code counter} has advanced for each contact of {@code pointId} since this call. */
-    BooleanSupplier watchEachContact(String pointId, ToIntFunction<MonitoredObject> counter) {
-        List<MonitoredObject> contacts = requireNonNull(pointsById.get(pointId)).objects();
-        int[] counts = contacts.stream().mapToInt(counter).toArray();
-        return () -> IntStream.range(0, counts.length)
-                .allMatch(index -> counter.applyAsInt(contacts.get(index)) != counts[index]);
-    }
-
-    /** Returns a test for whether {@code counter} has advanced for some contact of {@code pointId} since this call. */
-    BooleanSupplier watchAnyContact(String pointId, ToIntFunction<MonitoredObject> counter) {
-        List<MonitoredObject> contacts = requireNonNull(pointsById.get(pointId)).objects();
-        int count = contacts.stream().mapToInt(counter).sum();
-        return () -> contacts.stream().mapToInt(counter).sum() != count;
+    @Override
+    public List<ReportCounts> listReportCounts(String pointId) {
+        return requireNonNull(pointsById.get(pointId)).objects().stream()
+                .map(MonitoredObject::getReportCounts)
+                .toList();
     }
 
     /** Makes the object of {@code event} unknown now instead of at the next poll, because the other gateway may have failed. */
@@ -177,20 +186,13 @@ final class StationReadings {
         objects.stream().filter(object -> object.hasEvent(event)).forEach(object -> object.applyAdoptedEvent(nowNs));
     }
 
-    /** Returns a test for whether a poll of {@code pointId} has started since this call. */
-    BooleanSupplier watchPolls(String pointId) {
-        MonitoredObject object =
-                requireNonNull(pointsById.get(pointId)).objects().getFirst();
-        int pollCount = object.getPollCount();
-        return () -> object.getPollCount() != pollCount;
-    }
-
-    boolean isFresh(long stationClockMs) {
+    @Override
+    public boolean isFresh(long stationClockMs) {
         return stationClockMs - lastPollStationClockMs <= StationLink.MAX_AGE_MS;
     }
 
-    /** Replaces the listener that gets each new raw value of {@code pointId} before the stream does. */
-    void setValueListener(String pointId, IntConsumer listener) {
+    @Override
+    public void setValueListener(String pointId, IntConsumer listener) {
         valueListenersByPoint.put(pointId, listener);
     }
 
@@ -242,28 +244,24 @@ final class StationReadings {
         }
     }
 
-    /** Records a complete poll. */
-    void advanceWatermark(int commonAddress, long sendTimeNs, LongUnaryOperator toStationClockMs) {
+    @Override
+    public void onPollEnd(int commonAddress, long sendTimeNs, boolean wasQueueEmpty) {
         watermark.recordPoll(commonAddress, sendTimeNs);
-        lastPollStationClockMs = toStationClockMs.applyAsLong(sendTimeNs);
+        lastPollStationClockMs = connection.toStationClockMs(sendTimeNs);
         RecentCommands recentCommands = monitor.getRecentCommands();
         recentCommands.applyPoll(sendTimeNs, command -> showsEndOfCommand(command, commonAddress));
         stream.setInheritedPendingDevices(listInheritedPendingDevices(recentCommands, sendTimeNs));
         Long freshAtNs = watermark.getTimeNs();
         if (freshAtNs != null) {
-            stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
+            stream.advanceWatermark(freshAtNs, connection.toStationClockMs(freshAtNs));
         }
-        if (idleDetector.wasIdleAt(sendTimeNs)) {
+        if (wasQueueEmpty) {
             objects.forEach(object -> object.recordEmptyQueue(sendTimeNs));
             earlyEventTimesNs.values().removeIf(eventTimeNs -> sendTimeNs - eventTimeNs >= MIN_INITIAL_BACKLOG_NS);
         }
         monitor.recordAnsweredRequest(sendTimeNs);
         monitor.publishEvents();
         monitor.recordExcludedPoints(listExcludedPoints());
-        pointProblem = null;
-        for (int index = 0; index < objects.size() && pointProblem == null; index++) {
-            pointProblem = objects.get(index).describeProblem();
-        }
     }
 
     private List<String> listInheritedPendingDevices(RecentCommands recentCommands, long sendTimeNs) {
@@ -278,7 +276,7 @@ final class StationReadings {
                 .filter(point -> mayAnyDriveRun
                         ? !point.addresses().listCommandAddresses().isEmpty()
                         : point.addresses().synchronizeAddress() != PointList.NO_ADDRESS
-                                && point.getRawValue() != ValueDecoder.toPosition(true))
+                                && point.getRawValue() != RawValue.toPosition(true))
                 .map(point -> point.addresses().point());
         return Stream.concat(devices.stream(), commandableDevices).distinct().toList();
     }
@@ -293,25 +291,40 @@ final class StationReadings {
     }
 
     private boolean showsEndOfCommand(FieldCommand command, int commonAddress) {
-        PointAddress point = findAddresses(command.device());
+        Point point = pointsById.get(command.device());
         return point == null
-                || (point.commonAddress() == commonAddress
-                        && !CommandEndDetector.canOutlastTarget(command, point)
-                        && getRawValue(command.device()) == ValueDecoder.toPosition(command.action() == Action.CLOSE));
+                || (point.addresses().commonAddress() == commonAddress
+                        && !CommandEndDetector.canOutlastTarget(
+                                command,
+                                point.addresses().type().showsTargetDuringTravel(command.action() == Action.CLOSE))
+                        && getRawValue(command.device()) == RawValue.toPosition(command.action() == Action.CLOSE));
     }
 
-    boolean hasWatermark() {
+    @Override
+    public boolean hasWatermark() {
         return watermark.getTimeNs() != null;
     }
 
     /** Makes the station unknown until it has been polled again. The skipped sequence number marks the lost events. */
-    void discardReadings() {
+    @Override
+    public void onEventLoss(LossCause cause) {
+        if (cause == LossCause.OVERFLOW) {
+            monitor.discardEvents();
+        }
         objects.forEach(MonitoredObject::resetValue);
         watermark = createWatermark();
         ChangeStream previous = stream;
-        stream = streamFactory.apply(previous.getSequence() + 1, createImage());
+        stream = startStream();
         monitor.recordStreamStart(stream);
         stream.inheritCommands(previous);
+    }
+
+    /** The epoch outlasts a loss of events and a removal from the model, so the sequence numbers continue after a gap. */
+    private ChangeStream startStream() {
+        ChangeStream previous = connection.getSession().findStream(header.station());
+        return connection
+                .getSession()
+                .startStream(header, previous == null ? 0 : previous.getSequence() + 1, createImage());
     }
 
     private StationWatermark createWatermark() {

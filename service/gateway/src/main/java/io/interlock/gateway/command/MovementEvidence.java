@@ -1,8 +1,9 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.command;
 
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
 import io.interlock.gateway.driver.StationProfile.EventQueue;
+import io.interlock.gateway.stream.RawValue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class MovementEvidence {
     /** How long the event of a breaker's travel may precede the confirmation of the execute that started it. */
     private static final long MAX_CONFIRMATION_DELAY_MS = 200;
 
-    private final StationReadings station;
+    private final CommandedStation station;
     private final String device;
     private final int targetPosition;
     private final int originalPosition;
@@ -51,14 +52,14 @@ final class MovementEvidence {
     private @Nullable Long departureMs;
 
     /** Call it before the first frame of {@code command} is sent. */
-    MovementEvidence(FieldCommand command, StationReadings station, long nowMs) {
+    MovementEvidence(FieldCommand command, CommandedStation station, long nowMs) {
         boolean isClose = command.action() == Action.CLOSE;
         this.station = station;
         device = command.device();
-        targetPosition = ValueDecoder.toPosition(isClose);
-        originalPosition = ValueDecoder.toPosition(!isClose);
-        hasReportedTarget = station.watchEachContact(
-                device, contact -> contact.getOrderedReports().getPositionCount(isClose));
+        targetPosition = RawValue.toPosition(isClose);
+        originalPosition = RawValue.toPosition(!isClose);
+        hasReportedTarget = ReportCounts.watchEachContact(
+                station.listReportCounts(device), contact -> contact.getOrderedPositionCount(isClose));
         wasFreshAtStart = station.isFresh(nowMs);
         watchChanges();
     }
@@ -169,8 +170,8 @@ final class MovementEvidence {
 
     private void watchChanges() {
         boolean wasInOriginalPosition = isInOriginalPosition();
-        BooleanSupplier hasChanged = station.watchAnyContact(
-                device, contact -> contact.getOrderedReports().getChangeCount());
+        BooleanSupplier hasChanged =
+                ReportCounts.watchAnyContact(station.listReportCounts(device), ReportCounts::getChangeCount);
         isUnchangedSinceRequest = () -> wasInOriginalPosition && !hasChanged.getAsBoolean();
     }
 
@@ -179,8 +180,7 @@ final class MovementEvidence {
         if (isUnchangedSinceRequest.getAsBoolean()
                 && !isInOriginalPosition()
                 && station.getProfile().eventQueue() != EventQueue.PER_CONNECTION) {
-            hasOwnEvent = station.watchAnyContact(
-                    device, contact -> contact.getOrderedReports().getEventCount());
+            hasOwnEvent = ReportCounts.watchAnyContact(station.listReportCounts(device), ReportCounts::getEventCount);
         }
     }
 

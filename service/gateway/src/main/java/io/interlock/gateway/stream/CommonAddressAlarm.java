@@ -1,13 +1,12 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.stream;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.AlarmCode;
-import io.interlock.gateway.stream.GatewayAlarms;
 import java.util.List;
 
 /** Reports the points of the common addresses that {@link StationWatermark} excludes, because their station stays fresh. */
-final class CommonAddressAlarm {
+public final class CommonAddressAlarm {
     private static final long ALARM_DELAY_NS = SECONDS.toNanos(5);
     private static final String MESSAGE =
             "The common address of these points does not answer its polls in time, so they are unknown.";
@@ -18,13 +17,13 @@ final class CommonAddressAlarm {
     private boolean hasExcludedPoints;
     private long exclusionStartNs;
 
-    CommonAddressAlarm(String station, GatewayAlarms alarms) {
+    public CommonAddressAlarm(String station, GatewayAlarms alarms) {
         this.station = station;
         this.alarms = alarms;
     }
 
     /** An alarm that operators have cleared returns only if {@code excludedPoints} changes. */
-    void updateCondition(List<String> excludedPoints, long nowNs) {
+    public void updateCondition(List<String> excludedPoints, long nowNs) {
         if (!hasExcludedPoints) {
             exclusionStartNs = nowNs;
         }

@@ -1,4 +1,4 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;

@@ -1,13 +1,10 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
-
+import io.interlock.gateway.command.ReportCounts;
+import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.stream.RawValue;
-import io.interlock.iec104.asdu.AsduType;
-import io.interlock.iec104.asdu.InformationObject;
-import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
-import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,22 +14,16 @@ import org.jspecify.annotations.Nullable;
  * is newer, and time tags come from a wall clock that nothing bounds. A value is therefore known only if a poll
  * returned it, and both the latest event and all data since that poll was sent agree with it.
  */
-final class MonitoredObject {
-    private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(2);
+final class MonitoredObject implements ObjectListener {
+    private static final long MAX_CLOCK_OFFSET_MS = 2_000;
 
     private final StationReadings station;
     private final PointAddress point;
     private final int pointIndex;
-    private final int address;
     private final UnconfirmedEvent latestEvent;
     private final int badQuality;
 
-    /** The data whose order relative to this connection's command responses is known. */
-    private final ReportCounts orderedReports = new ReportCounts();
-
-    /** The events of another polling gateway, which can overtake any frame of this connection. */
-    private final ReportCounts unorderedReports = new ReportCounts();
-
+    private final ReportCounts reports = new ReportCounts();
     private int rawValue;
     private MovementFilter movements = new MovementFilter();
 
@@ -55,28 +46,15 @@ final class MonitoredObject {
     /** The value of the last reply that is known to follow all earlier events, or null if there is none. */
     private @Nullable Integer confirmedValue;
 
-    private boolean isAwaitingReply;
     private boolean isMissing;
-    private int pollCount;
-    private @Nullable AsduType unexpectedType;
 
-    MonitoredObject(
-            StationReadings station, PointAddress point, int pointIndex, int address, UnconfirmedEvent latestEvent) {
+    MonitoredObject(StationReadings station, PointAddress point, int pointIndex, UnconfirmedEvent latestEvent) {
         this.station = station;
         this.point = point;
         this.pointIndex = pointIndex;
-        this.address = address;
         this.latestEvent = latestEvent;
         badQuality = RawValue.getBadQuality(point.type().isSensor());
         rawValue = badQuality;
-    }
-
-    int getCommonAddress() {
-        return point.commonAddress();
-    }
-
-    int getAddress() {
-        return address;
     }
 
     int getRawValue() {
@@ -102,42 +80,19 @@ final class MonitoredObject {
         return latestEvent.equals(event);
     }
 
-    boolean isAwaitingReply() {
-        return isAwaitingReply;
+    ReportCounts getReportCounts() {
+        return reports;
     }
 
-    /** Returns how often a switch has reported the position outside a reply, whether or not a reply confirmed it. */
-    int getReportCount(boolean isClosed) {
-        return orderedReports.getPositionCount(isClosed) + unorderedReports.getPositionCount(isClosed);
-    }
-
-    ReportCounts getOrderedReports() {
-        return orderedReports;
-    }
-
-    int decodeValue(AsduType type, InformationObject object) {
-        unexpectedType = point.type().isReportedAs(type) ? null : type;
-        return unexpectedType == null ? ValueDecoder.decodeValue(point, type, object) : badQuality;
-    }
-
-    /** Returns the number of polls that were started for this object. */
-    int getPollCount() {
-        return pollCount;
-    }
-
-    void startPoll() {
-        pollCount++;
+    @Override
+    public void onPollStart() {
+        reports.recordPollStart();
         hasDataSincePoll = false;
-        isAwaitingReply = true;
     }
 
-    /** Applies the answer to the outstanding poll of {@code sendTimeNs}, and returns true if another should follow at once. */
-    boolean applyReply(int replyValue, long sendTimeNs, long nowNs) {
-        if (!isAwaitingReply) {
-            return applyUndatedValue(replyValue);
-        }
-        orderedReports.recordValue(replyValue);
-        isAwaitingReply = false;
+    @Override
+    public boolean onPollValue(int replyValue, long sendTimeNs, long nowNs) {
+        reports.recordValue(replyValue);
         isMissing = false;
         wasQueueEmpty = false;
         int merged = hasDataSincePoll ? mergeValues(dataSincePoll, replyValue) : replyValue;
@@ -180,28 +135,24 @@ final class MonitoredObject {
                 || latestEvent.hasReplacedValue(value -> isEquivalent(value, replyValue));
     }
 
-    /**
-     * Applies the {@code timeTag} of the next event, unless it is in the future of {@code clock}. Only a switch's counts, because
-     * measurements may have their own queue. A wrong tag can make a repeated movement count as new, but never affects a reading.
-     */
-    void applyTimeTag(long timeTag, RequestSender clock, long nowNs) {
-        if (point.type().isSwitch() && (station.hasBacklog(getCommonAddress()) || movements.awaitsEvent(nowNs))) {
-            TimeTag.computeInterval(
-                            timeTag, clock.createTimeTag(station.getSettings().getZone()))
-                    .map(age -> age.plus(MAX_CLOCK_OFFSET))
-                    .filter(maxAge -> !maxAge.isNegative())
-                    .ifPresent(maxAge -> {
-                        station.recordEventTime(getCommonAddress(), nowNs - maxAge.toNanos());
-                        movements.recordEventTime(nowNs - maxAge.toNanos());
-                    });
+    /** Ignores a {@code time} in the future. A wrong one can make a repeated movement count as new, but never affects a reading. */
+    private void applyEventTime(EventTime time, long nowNs) {
+        long maxAgeMs = time.ageMs() + MAX_CLOCK_OFFSET_MS;
+        if (maxAgeMs >= 0 && (station.hasBacklog(point.commonAddress()) || movements.awaitsEvent(nowNs))) {
+            long earliestNs = nowNs - TimeUnit.MILLISECONDS.toNanos(maxAgeMs);
+            station.recordEventTime(point.commonAddress(), earliestNs);
+            movements.recordEventTime(earliestNs);
         }
     }
 
-    /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
-    boolean applyEvent(int eventValue, long nowNs) {
-        orderedReports.recordEvent();
+    @Override
+    public boolean onEvent(int eventValue, @Nullable EventTime time, long nowNs) {
+        if (time != null) {
+            applyEventTime(time, nowNs);
+        }
+        reports.recordEvent();
         boolean wasChange = latestEvent.isChange();
-        boolean isInBacklog = station.recordEvent(getCommonAddress(), nowNs);
+        boolean isInBacklog = station.recordEvent(point.commonAddress(), nowNs);
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
             publishEventPosition();
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue), nowNs);
@@ -217,7 +168,7 @@ final class MonitoredObject {
         if (wasChange || latestEvent.isChange()) {
             station.getMonitor().recordChange(latestEvent);
         }
-        return applyUndatedValue(eventValue);
+        return onUndatedValue(eventValue);
     }
 
     /** Reports the movement that only {@link #latestEvent} shows, if any. Call it before that is replaced or discarded. */
@@ -238,14 +189,17 @@ final class MonitoredObject {
     void applyAdoptedEvent(long nowNs) {
         isEventOutdated = !station.getSettings().usesSingleActiveConnection() || movements.awaitsEvent(nowNs);
         isEventInBacklog = true;
-        (station.getSettings().usesSingleActiveConnection() ? orderedReports : unorderedReports)
-                .recordUndatedValue(latestEvent.getRawValue());
+        if (station.getSettings().usesSingleActiveConnection()) {
+            reports.recordUndatedValue(latestEvent.getRawValue());
+        } else {
+            reports.recordUnorderedValue(latestEvent.getRawValue());
+        }
         mergeUndatedValue(latestEvent.getRawValue());
     }
 
-    /** Applies a value of unknown age, and returns true if a poll should follow at once. */
-    boolean applyUndatedValue(int value) {
-        orderedReports.recordUndatedValue(value);
+    @Override
+    public boolean onUndatedValue(int value) {
+        reports.recordUndatedValue(value);
         return mergeUndatedValue(value);
     }
 
@@ -259,13 +213,10 @@ final class MonitoredObject {
         return !isMissing && !latestEvent.isContradicted();
     }
 
-    /** Gives the object bad quality if the poll omitted it. */
-    void finishPoll() {
-        if (isAwaitingReply) {
-            isAwaitingReply = false;
-            isMissing = true;
-            setValue(badQuality);
-        }
+    @Override
+    public void onOmission() {
+        isMissing = true;
+        setValue(badQuality);
     }
 
     /** Makes the point unknown, because the end of a stream leaves the readings known while another gateway has a link. */
@@ -273,7 +224,7 @@ final class MonitoredObject {
         movements = new MovementFilter();
         mayHaveLostLaterEvent = true;
         confirmedValue = null;
-        orderedReports.recordValue(badQuality);
+        reports.recordValue(badQuality);
         latestEvent.discardUnlessChange();
         boolean wasUnconfirmed = rawValue == RawValue.UNCONFIRMED;
         rawValue = badQuality;
@@ -282,27 +233,11 @@ final class MonitoredObject {
         }
     }
 
-    @Nullable
-    String describeProblem() {
-        if (!isMissing && unexpectedType == null) {
-            return null;
-        }
-        return "point '" + point.point() + "' at address " + address
-                + (isMissing
-                        ? " is missing from the reply to the poll; check its address and interrogationGroup, or set readMissingPoints"
-                        : " arrived as " + unexpectedType + ", but has type "
-                                + point.type().getName() + " in the point list");
-    }
-
     /** Returns {@code value}, unless {@code otherValue} contradicts it. */
     private int mergeValues(int otherValue, int value) {
-        if (isEquivalent(otherValue, value)) {
-            return value;
-        }
-        // A contact that may be in travel is reported as such, because the rules are stricter for it.
-        boolean mayBeInTravel = point.type().isSwitch()
-                && (otherValue == SWITCH_STATE_INTERMEDIATE_VALUE || value == SWITCH_STATE_INTERMEDIATE_VALUE);
-        return mayBeInTravel ? SWITCH_STATE_INTERMEDIATE_VALUE : RawValue.UNCONFIRMED;
+        return isEquivalent(otherValue, value)
+                ? value
+                : RawValue.mergeConflictingValues(point.type().isSensor(), value, otherValue);
     }
 
     private boolean isEquivalent(int value, int otherValue) {

@@ -1,4 +1,4 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -1,4 +1,4 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.stream;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An address that lags far behind another, or has no point in the model, is excluded, so that it cannot take the whole
  * station out of service. The watermark proves nothing about an excluded address, whose points must be reported as unknown.
  */
-final class StationWatermark {
+public final class StationWatermark {
     /** Until then the station is stale, so that the other gateway takes over if it reaches the address. */
     private static final long MAX_LAG_NS = SECONDS.toNanos(8);
 
@@ -36,23 +36,22 @@ final class StationWatermark {
     private @Nullable Long timeNs;
 
     /** {@code exclusionListener} takes each common address for which {@link #isExcluded} has changed. */
-    StationWatermark(List<Integer> commonAddresses, IntPredicate isInModel, IntConsumer exclusionListener) {
+    public StationWatermark(List<Integer> commonAddresses, IntPredicate isInModel, IntConsumer exclusionListener) {
         this.commonAddresses = commonAddresses;
         this.isInModel = isInModel;
         this.exclusionListener = exclusionListener;
     }
 
     /** Returns null until each common address is polled or excluded. */
-    @Nullable
-    Long getTimeNs() {
+    public @Nullable Long getTimeNs() {
         return timeNs;
     }
 
-    boolean isExcluded(int commonAddress) {
+    public boolean isExcluded(int commonAddress) {
         return excludedAddresses.contains(commonAddress);
     }
 
-    void recordPoll(int commonAddress, long sendTimeNs) {
+    public void recordPoll(int commonAddress, long sendTimeNs) {
         if (isIgnored(commonAddress)) {
             return;
         }

@@ -1,4 +1,4 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -7,13 +7,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.stream.ChangeStream;
+import io.interlock.gateway.stream.CommonAddressAlarm;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.stream.RawValue;
 import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
-import io.interlock.iec104.asdu.Asdu;
-import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
@@ -169,26 +169,13 @@ final class StationMonitor {
         }
     }
 
-    /** Records the events of a proxied connection that has no catalog yet. Its first poll may be answered from a stale cache. */
-    void recordEarlyEvents(Asdu asdu) {
-        Map<Integer, InformationObject> objectsByAddress = new HashMap<>();
-        asdu.objects().forEach(object -> objectsByAddress.put(object.address(), object));
-        for (PointAddress point : station.points()) {
-            if (!point.type().isInModel()
-                    || point.commonAddress() != asdu.commonAddress()
-                    || !point.type().isReportedAs(asdu.type())) {
-                continue;
-            }
-            for (int address : point.listMonitoredAddresses()) {
-                InformationObject object = objectsByAddress.get(address);
-                if (object != null) {
-                    UnconfirmedEvent event = getEvent(point.point(), address);
-                    event.replaceEvent(
-                            ValueDecoder.decodeValue(point, asdu.type(), object), true, loop.getMonotonicTimeNs());
-                    changeTimesNs.put(event, loop.getMonotonicTimeNs());
-                }
-            }
-        }
+    /** Records an event of a proxied connection that has no catalog yet. Its first poll may be answered from a stale cache. */
+    void recordEarlyEvent(int pointIndex, int contactIndex, int rawValue) {
+        PointAddress point = station.listModelPoints().get(pointIndex);
+        UnconfirmedEvent event =
+                getEvent(point.point(), point.listMonitoredAddresses().get(contactIndex));
+        event.replaceEvent(rawValue, true, loop.getMonotonicTimeNs());
+        changeTimesNs.put(event, loop.getMonotonicTimeNs());
     }
 
     /** Returns whether an event has changed a point since the last call. */

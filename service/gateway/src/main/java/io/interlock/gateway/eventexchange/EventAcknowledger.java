@@ -1,13 +1,12 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.eventexchange;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.gateway.driver.StationConnection;
 import io.interlock.gateway.uplink.DiagnosisReporter;
-import io.interlock.iec104.link.LinkLayer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /**
  * Withholds the acknowledgement of an event that changes a point until the cluster has it. If the gateway fails before,
@@ -19,10 +18,9 @@ final class EventAcknowledger {
 
     private static final long NO_FRAME = Long.MAX_VALUE;
 
-    private final LinkLayer link;
+    private final StationConnection connection;
     private final List<StationMonitor> monitors;
     private final DiagnosisReporter reporter;
-    private final Executor connectionExecutor;
     private final boolean isProxied;
 
     /** The unacknowledged frames that changed a point, in ascending order. */
@@ -32,21 +30,16 @@ final class EventAcknowledger {
     private long firstUnreportedFrameIndex = NO_FRAME;
     private long firstUnreportedTimeNs;
     private boolean isAwaitingCommit;
-    private long ownLimit;
-    private long listenerLimit = NO_FRAME;
 
     EventAcknowledger(
-            LinkLayer link,
+            StationConnection connection,
             List<StationMonitor> monitors,
             DiagnosisReporter reporter,
-            Executor connectionExecutor,
             boolean isProxied) {
-        this.link = link;
+        this.connection = connection;
         this.monitors = monitors;
         this.reporter = reporter;
-        this.connectionExecutor = connectionExecutor;
         this.isProxied = isProxied;
-        link.limitAcknowledgement(0);
     }
 
     /** Call it after the monitors and the connection's listener have processed each I-frame. */
@@ -56,24 +49,13 @@ final class EventAcknowledger {
             hasChange |= monitor.pollChange();
         }
         if (hasChange) {
-            changeFrameIndexes.add(link.getReceivedCount() - 1);
+            changeFrameIndexes.add(connection.getReceivedCount() - 1);
             if (firstUnreportedFrameIndex == NO_FRAME) {
-                firstUnreportedFrameIndex = link.getReceivedCount() - 1;
+                firstUnreportedFrameIndex = connection.getReceivedCount() - 1;
                 firstUnreportedTimeNs = nowNs;
             }
         }
         updateLimit(nowNs);
-    }
-
-    /** Also withholds the acknowledgement of all but the first {@code frameCount} I-frames. */
-    void setListenerLimit(long frameCount) {
-        listenerLimit = frameCount;
-        link.limitAcknowledgement(Math.min(ownLimit, listenerLimit));
-    }
-
-    /** Returns true if the station may be unable to send, because it waits for an acknowledgement. */
-    boolean isBlockingStation() {
-        return link.isAcknowledgementDue();
     }
 
     /** Call it several times a second. */
@@ -89,15 +71,15 @@ final class EventAcknowledger {
         }
         // An event whose acknowledgement t2 has forced no longer delays that of later frames.
         long firstWithheldIndex = Math.max(
-                link.getAcknowledgedReceiveCount(), Math.min(firstReportedFrameIndex, firstUnreportedFrameIndex));
+                connection.getAcknowledgedCount(), Math.min(firstReportedFrameIndex, firstUnreportedFrameIndex));
         while (!changeFrameIndexes.isEmpty() && changeFrameIndexes.getFirst() < firstWithheldIndex) {
             changeFrameIndexes.removeFirst();
         }
-        ownLimit = changeFrameIndexes.isEmpty() ? link.getReceivedCount() : changeFrameIndexes.getFirst();
-        link.limitAcknowledgement(Math.min(ownLimit, listenerLimit));
+        connection.acknowledgeThrough(
+                changeFrameIndexes.isEmpty() ? connection.getReceivedCount() : changeFrameIndexes.getFirst());
         if (!isAwaitingCommit
                 && firstUnreportedFrameIndex != NO_FRAME
-                && (link.isAcknowledgementDue() || nowNs - firstUnreportedTimeNs >= REPORT_DELAY_NS)) {
+                && (connection.isAcknowledgementDue() || nowNs - firstUnreportedTimeNs >= REPORT_DELAY_NS)) {
             reportEvents(nowNs);
         }
     }
@@ -109,7 +91,7 @@ final class EventAcknowledger {
         monitors.forEach(StationMonitor::logEvents);
         reporter.runAfterCommit(
                 monitors.getFirst().getStation().getId(),
-                () -> connectionExecutor.execute(() -> {
+                () -> connection.executeIfOpen(() -> {
                     isAwaitingCommit = false;
                     firstReportedFrameIndex = NO_FRAME;
                     updateLimit(nowNs);

@@ -1,39 +1,33 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.command;
 
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
-import io.interlock.iec104.pointlist.PointType;
+import io.interlock.gateway.stream.RawValue;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a station's termination (ACTTERM) and its polls whether one command has ended before its operating time. */
-final class CommandEndDetector {
+public final class CommandEndDetector {
     private final int targetPosition;
     private final int originalPosition;
     private final boolean trustsTermination;
     private @Nullable Long terminationTimeMs;
 
-    CommandEndDetector(FieldCommand command, @Nullable PointAddress point, long operatingTimeMs) {
-        targetPosition = ValueDecoder.toPosition(command.action() == Action.CLOSE);
-        originalPosition = ValueDecoder.toPosition(command.action() != Action.CLOSE);
+    CommandEndDetector(FieldCommand command, boolean showsTargetDuringTravel, long operatingTimeMs) {
+        targetPosition = RawValue.toPosition(command.action() == Action.CLOSE);
+        originalPosition = RawValue.toPosition(command.action() != Action.CLOSE);
         // The station has only the same contact, so it too may terminate at the start of a motor drive's travel.
-        trustsTermination = isBreakerCommand(command, operatingTimeMs) || !showsTargetDuringTravel(command, point);
+        trustsTermination = isBreakerCommand(command, operatingTimeMs) || !showsTargetDuringTravel;
     }
 
     static boolean isBreakerCommand(FieldCommand command, long operatingTimeMs) {
         return operatingTimeMs == OperatingTimes.computeOperatingTimeMs(SwitchKind.BREAKER, command.synchronize());
     }
 
-    /** Returns whether {@code command} can be pending although {@code point} shows its target position. */
-    static boolean canOutlastTarget(FieldCommand command, @Nullable PointAddress point) {
-        return command.synchronize() || showsTargetDuringTravel(command, point);
-    }
-
-    private static boolean showsTargetDuringTravel(FieldCommand command, @Nullable PointAddress point) {
-        return point != null
-                && point.type() == (command.action() == Action.OPEN ? PointType.SINGLE : PointType.SINGLE_INVERTED);
+    /** Returns whether {@code command} can be pending although its switch shows the target position. */
+    public static boolean canOutlastTarget(FieldCommand command, boolean showsTargetDuringTravel) {
+        return command.synchronize() || showsTargetDuringTravel;
     }
 
     void recordTermination(long nowMs) {

@@ -1,0 +1,35 @@
+package io.interlock.gateway.command;
+
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.gateway.driver.StationProfile;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** What a command reads from its station's connection, and reports to its stream. Values are those of {@code RawValue}. */
+public interface CommandedStation {
+    StationProfile getProfile();
+
+    /** Returns the value that the stream reports. */
+    int getRawValue(String device);
+
+    /** Returns true if each contact last showed {@code rawValue}, even in an unconfirmed event. */
+    boolean hasLatestValue(String device, int rawValue);
+
+    /** Returns true if each contact's latest event has {@code rawValue}, and no later one was lost or queued at the last poll. */
+    boolean hasCurrentEvent(String device, int rawValue);
+
+    /** Returns the counts of each contact. */
+    List<ReportCounts> listReportCounts(String device);
+
+    boolean isFresh(long stationClockMs);
+
+    /** Replaces the listener that gets each new raw value of {@code device} before the stream does. */
+    void setValueListener(String device, IntConsumer listener);
+
+    void reportStatus(
+            FieldCommand command, CommandStatus status, String detail, boolean isPending, boolean explainsMovement);
+
+    /** Has the stream report its pending devices. */
+    void requestSnapshot();
+}

@@ -1,0 +1,35 @@
+package io.interlock.gateway.driver;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Interprets what a driver receives on its successive connections to one outstation. The driver frames, decodes, and matches
+ * responses with requests. What they mean for readings, acknowledgements and commands is decided here. All methods run on one event loop.
+ */
+public interface OutstationListener {
+    /** Until {@link StationConnection#acknowledgeThrough}, the connection acknowledges no frame before its timeout. */
+    void onConnect(StationConnection connection);
+
+    /** Returns the listener for the current connection's commands. */
+    CommandListener getCommandListener();
+
+    /** Data transfer, which was requested at {@code startRequestNs}, has started, and the model has {@code station}. */
+    StationListener onStationStart(String station, long startRequestNs);
+
+    /** The driver ignores the data of {@code station}, or has done so until now, because the model lacks it. */
+    default void onIgnoredStation(String station) {}
+
+    /** Receives an event that precedes the first catalog, and so {@link #onStationStart}. */
+    default void onEarlyEvent(String station, int pointIndex, int contactIndex, int rawValue) {}
+
+    /** Follows the other callbacks of each frame that needs an acknowledgement. */
+    void onFrameEnd(long nowNs);
+
+    /** Runs several times a second while a connection is open, before its own timeouts are checked. */
+    void onTimer(long nowNs);
+
+    /** Receives why {@code station} cannot be fully read, or null. It may repeat the previous value. */
+    void onProblem(String station, @Nullable String problem);
+
+    void onClose();
+}

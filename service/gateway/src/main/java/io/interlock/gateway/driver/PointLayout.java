@@ -1,0 +1,22 @@
+package io.interlock.gateway.driver;
+
+import java.util.List;
+
+/**
+ * The switches and sensors of one station, without the addresses of its protocol.
+ *
+ * @param maxCommandDelayMs how long after its deadline the station may still accept a command
+ */
+public record PointLayout(String station, StationProfile profile, long maxCommandDelayMs, List<Point> points) {
+    /**
+     * A switch or sensor.
+     *
+     * @param pollGroup the poll that returns it
+     * @param contactCount 2 for a switch with a closed and an open contact, in that order; otherwise 1
+     */
+    public record Point(String id, boolean isSensor, int pollGroup, int contactCount) {}
+
+    public List<Integer> listPollGroups() {
+        return points.stream().map(Point::pollGroup).distinct().toList();
+    }
+}

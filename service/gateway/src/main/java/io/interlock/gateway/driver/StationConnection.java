@@ -1,0 +1,29 @@
+package io.interlock.gateway.driver;
+
+/** An open connection to an outstation, as its {@link OutstationListener} uses it on the connection's event loop. */
+public interface StationConnection {
+    /** Returns the random number by which commands name this connection. */
+    long getEpoch();
+
+    /** Returns the incarnation of the cluster whose commands this connection accepts. */
+    long getIncarnation();
+
+    /** Converts a time to the clock of this epoch's command deadlines. */
+    long toStationClockMs(long monotonicTimeNs);
+
+    DriverSession getSession();
+
+    /** Returns the number of received frames that need an acknowledgement. */
+    long getReceivedCount();
+
+    long getAcknowledgedCount();
+
+    /** Returns true if the outstation may be unable to send, because it waits for an acknowledgement. */
+    boolean isAcknowledgementDue();
+
+    /** Allows the acknowledgement of the first {@code frameCount} frames. */
+    void acknowledgeThrough(long frameCount);
+
+    /** Runs {@code task} on the event loop, unless the connection has closed by then. Thread-safe. */
+    void executeIfOpen(Runnable task);
+}

@@ -1,0 +1,108 @@
+package io.interlock.gateway.iec104;
+
+import io.interlock.gateway.driver.ObjectListener;
+import io.interlock.gateway.stream.RawValue;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes one listed information object for its listener, and tracks whether the outstanding poll has returned it. */
+final class PolledObject {
+    private final PointAddress point;
+    private final int address;
+    private final Iec104Station settings;
+    private final ObjectListener listener;
+    private final int badQuality;
+    private boolean isAwaitingReply;
+    private boolean isMissing;
+
+    /** The name of the type in which the object last arrived, if that is not the listed one. */
+    private @Nullable String unexpectedType;
+
+    /** After data of an unsupported type, the earliest poll whose reply cannot come from an older cache. */
+    private @Nullable Long earliestValidPollNs;
+
+    PolledObject(PointAddress point, int address, Iec104Station settings, ObjectListener listener) {
+        this.point = point;
+        this.address = address;
+        this.settings = settings;
+        this.listener = listener;
+        badQuality = RawValue.getBadQuality(point.type().isSensor());
+    }
+
+    int getCommonAddress() {
+        return point.commonAddress();
+    }
+
+    int getAddress() {
+        return address;
+    }
+
+    boolean isAwaitingReply() {
+        return isAwaitingReply;
+    }
+
+    int decodeValue(AsduType type, InformationObject object) {
+        boolean isExpected = point.type().isReportedAs(type);
+        if (!isExpected || earliestValidPollNs == null) {
+            unexpectedType = isExpected ? null : type.name();
+        }
+        return isExpected ? ValueDecoder.decodeValue(point, type, object) : badQuality;
+    }
+
+    void startPoll() {
+        isAwaitingReply = true;
+        listener.onPollStart();
+    }
+
+    /** This and the other methods that take data return true if a poll should follow at once. */
+    boolean acceptReply(int value, long sendTimeNs, long nowNs) {
+        if (!isAwaitingReply) {
+            return acceptUndatedValue(value);
+        }
+        isAwaitingReply = false;
+        isMissing = false;
+        if (earliestValidPollNs != null && sendTimeNs - earliestValidPollNs >= 0) {
+            earliestValidPollNs = null;
+        }
+        return listener.onPollValue(earliestValidPollNs == null ? value : badQuality, sendTimeNs, nowNs);
+    }
+
+    boolean acceptEvent(int value, @Nullable Long timeTag, RequestSender clock, long nowNs) {
+        ObjectListener.EventTime time =
+                timeTag != null && point.type().isSwitch() ? clock.decodeTimeTag(timeTag, settings.getZone()) : null;
+        return listener.onEvent(value, time, nowNs);
+    }
+
+    boolean acceptUndatedValue(int value) {
+        return listener.onUndatedValue(value);
+    }
+
+    /** The data may show a change, which the replies from a cache lack. */
+    boolean acceptUnsupportedType(int typeId, long nowNs) {
+        unexpectedType = "the unsupported type " + typeId;
+        earliestValidPollNs = nowNs + settings.getProfile().getMaxCacheAgeNs();
+        return acceptUndatedValue(badQuality);
+    }
+
+    void finishPoll() {
+        if (isAwaitingReply) {
+            isAwaitingReply = false;
+            isMissing = true;
+            listener.onOmission();
+        }
+    }
+
+    @Nullable
+    String describeProblem() {
+        if (!isMissing && unexpectedType == null) {
+            return null;
+        }
+        return "point '" + point.point() + "' at address " + address
+                + (isMissing && earliestValidPollNs == null
+                        ? " is missing from the reply to the poll; check its address and interrogationGroup, or set readMissingPoints"
+                        : " arrived as " + unexpectedType + ", but has type "
+                                + point.type().getName() + " in the point list");
+    }
+}
