@@ -191,6 +191,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 updateRate,
                 leaderTimeoutMs,
                 siteRoundTripMs,
+                hasRestoration,
                 stepsClocks,
                 patchDirectory);
         try (ProxiedCluster cluster = new ProxiedCluster(directory.resolve("cluster"), settings)) {

@@ -153,6 +153,45 @@ class FieldTest {
     }
 
     @Test
+    void doesNotExcuseAccidentByModeledRecloseOfEarlierTrip() {
+        startField(
+                MODEL.replaceSwitches(device -> device.id().equals("Q0") ? device.withAutoReclose(30_000) : device),
+                false);
+        setPosition("Q0", Indication.OPEN);
+        runForMs(3000);
+        sendCommand(createCommand("Q9", SWITCH_STATE_OPEN));
+        runForMs(500);
+        setPosition("Q0", Indication.CLOSED);
+        runForMs(6000);
+
+        assertThat(field.getAccidents().latest()).singleElement().matches(accident -> !accident.isCausedByLaterTrip());
+    }
+
+    @Test
+    void doesNotExcuseAccidentThatNeedsCommandInDeadTime() {
+        startField(
+                new TestNetworkBuilder()
+                        .addSource("G", "bus")
+                        .addBreaker("Q0", "bus", "line", CLOSED)
+                        .addDisconnector("Q9", "line", "bay", OPEN)
+                        .addBreaker("F", "bay", "feeder", OPEN)
+                        .addLoad("D", "feeder")
+                        .buildDefinition(),
+                false);
+        sendCommand(createCommand("Q9", SWITCH_STATE_CLOSED));
+        runForMs(500);
+        setPosition("Q0", Indication.OPEN);
+        runForMs(100);
+        sendCommand(createCommand("F", SWITCH_STATE_CLOSED));
+        runForMs(300);
+        setPosition("Q0", Indication.CLOSED);
+        runForMs(6000);
+
+        assertThat(field.getAccidents().latest())
+                .containsExactly(new Accident("DISCONNECTOR_UNDER_LOAD", "Q9", "permit-Q9", null));
+    }
+
+    @Test
     void doesNotExcuseAccidentByEarlierRecloseOrUnrelatedTrip() {
         startField(false);
         setPosition("Q0", Indication.OPEN);
@@ -351,7 +390,11 @@ class FieldTest {
     }
 
     private void startField(boolean isManual) {
-        startGrid(MODEL, isManual);
+        startField(MODEL, isManual);
+    }
+
+    private void startField(ModelDefinition model, boolean isManual) {
+        startGrid(model, isManual);
         SimulatedProcess gatewayProcess = world.startProcess("g1");
         gatewayProcess
                 .createNetwork(new Identity(Identity.Role.GATEWAY, "g1"))

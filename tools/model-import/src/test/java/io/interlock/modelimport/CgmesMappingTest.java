@@ -69,7 +69,8 @@ class CgmesMappingTest extends ImportTestBase {
                 .updateObject(className, "X", formatReference("Equipment.EquipmentContainer", "B.level"));
         var result = importDocuments();
         assertThat(getSwitch(result, "X"))
-                .isEqualTo(new Switch("X", null, "B", expectedKind, "a2", "b1", Position.OPEN, false));
+                .isEqualTo(new Switch("X", null, "B", expectedKind, "a2", "b1", Position.OPEN, false)
+                        .withAutoReclose(className.equals("Recloser") ? 30_000 : null));
         assertThat(result.model().getDefinition().stations())
                 .extracting(Station::id)
                 .containsExactly("A", "B");

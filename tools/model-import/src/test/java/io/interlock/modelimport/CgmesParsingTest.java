@@ -132,7 +132,9 @@ class CgmesParsingTest extends ImportTestBase {
                     .model()
                     .getDefinition();
             assertThat(model.lines()).containsExactlyInAnyOrderElementsOf(expectedLines);
-            assertThat(model.switches()).containsExactlyInAnyOrderElementsOf(expectedSwitches);
+            assertThat(model.switches())
+                    .map(device -> device.withAutoReclose(null))
+                    .containsExactlyInAnyOrderElementsOf(expectedSwitches);
         }
     }
 

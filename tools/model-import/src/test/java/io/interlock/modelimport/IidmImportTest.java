@@ -48,8 +48,8 @@ class IidmImportTest extends ImportTestBase {
     void keepsIdsAndNames() {
         var result = importXml(xml);
         assertThat(getSwitch(result, "A Q0/1"))
-                .isEqualTo(
-                        new Switch("A Q0/1", "Q0", "A", SwitchKind.BREAKER, "A.BB", "A132#1", Position.CLOSED, false));
+                .isEqualTo(new Switch("A Q0/1", "Q0", "A", SwitchKind.BREAKER, "A.BB", "A132#1", Position.CLOSED, false)
+                        .withAutoReclose(30_000));
         assertThat(result.model().getDefinition().stations())
                 .containsExactly(new Station("A", "Ashby"), new Station("B", null));
         assertThat(result.model().getDefinition().transformers())

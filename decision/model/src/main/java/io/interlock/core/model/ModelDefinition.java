@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a model file, before validation. */
@@ -31,6 +32,20 @@ public record ModelDefinition(
             }
         }
         return this;
+    }
+
+    /** Returns this model with each switch replaced by the result of {@code replacement}. */
+    public ModelDefinition replaceSwitches(UnaryOperator<Switch> replacement) {
+        return new ModelDefinition(
+                format,
+                stations,
+                nodes,
+                switches.stream().map(replacement).toList(),
+                lines,
+                transformers,
+                sources,
+                loads,
+                voltageSensors);
     }
 
     /** A substation: the unit of telemetry and of operator authority. */

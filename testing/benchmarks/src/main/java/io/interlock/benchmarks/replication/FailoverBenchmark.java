@@ -107,6 +107,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                 leaderTimeoutMs,
                 siteRoundTripMs,
                 false,
+                false,
                 null);
         try (ProxiedCluster cluster = new ProxiedCluster(Files.createDirectory(directory), settings)) {
             ClusterFile clusterFile = Json.read(cluster.startProcesses(), ClusterFile.class);

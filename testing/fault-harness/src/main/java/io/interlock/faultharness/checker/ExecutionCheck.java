@@ -122,7 +122,21 @@ record ExecutionCheck(RunHistory run, Report report) {
                                         .getRecordedPosition(
                                                 point, dispatch.decision().version())
                                 != run.field().getTrueValue(point, timeNs))
+                .filter(tripNs -> !isAnticipatedReclose(point, dispatch, tripNs))
                 .isPresent();
+    }
+
+    /** Returns whether {@code point} reclosed at {@code timeNs} as its model says, after a trip that {@code dispatch} has seen. */
+    private boolean isAnticipatedReclose(Grid.Point point, TimedDecision dispatch, long timeNs) {
+        return run.field().getTrueValue(point, timeNs) == Value.ON
+                && run.movements()
+                                .getRecordedPosition(point, dispatch.decision().version())
+                        == Value.OFF
+                && run.field()
+                        .findLastTripTimeNs(point, timeNs - 1)
+                        .filter(tripNs ->
+                                tripNs < dispatch.latestNs() && run.grid().mayReclose(point, timeNs - tripNs))
+                        .isPresent();
     }
 
     /** At the end of a movement the sensors already show its effect, so only the contacts are used. */

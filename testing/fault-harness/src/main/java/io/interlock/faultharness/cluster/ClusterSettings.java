@@ -22,5 +22,6 @@ public record ClusterSettings(
         int updateRate,
         @Nullable Integer leaderTimeoutMs,
         int siteRoundTripMs,
+        boolean hasStormEquipment,
         boolean hasOwnClocks,
         @Nullable Path patchDirectory) {}

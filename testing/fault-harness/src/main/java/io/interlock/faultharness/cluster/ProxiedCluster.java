@@ -21,6 +21,7 @@ import io.interlock.deployment.SimulatedField;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.iec104.BehaviorSelection;
 import io.interlock.transport.Identity;
@@ -84,7 +85,8 @@ public final class ProxiedCluster implements AutoCloseable {
 
     /** Starts the processes without waiting for them, and returns the path of {@code cluster.json}. */
     public Path startProcesses() throws IOException {
-        ModelDefinition model = GridGenerator.generate(settings.stationCount(), settings.seed());
+        ModelDefinition generated = GridGenerator.generate(settings.stationCount(), settings.seed());
+        ModelDefinition model = settings.hasStormEquipment() ? StormEquipment.addToModel(generated) : generated;
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
         // An installed service has this cache from its second start on. Cached classes would hide patched ones.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class Grid {
     private final Map<String, Integer> nodeIndexes = new HashMap<>();
     private final Map<String, Point> points = new LinkedHashMap<>();
     private final Map<String, Line> lines = new LinkedHashMap<>();
+    private final Map<String, Long> autoRecloseMsByBreaker = new HashMap<>();
     private final BitSet sourceNodes = new BitSet();
     private final BitSet loadNodes = new BitSet();
 
@@ -117,10 +119,19 @@ public final class Grid {
                 node2,
                 definition.path("normalPosition").asText().equals("CLOSED"));
         addPoint(device);
+        if (definition.hasNonNull("autoRecloseMs")) {
+            autoRecloseMsByBreaker.put(
+                    device.id(), definition.path("autoRecloseMs").asLong());
+        }
         if (node1 != node2) {
             nodes.get(node2).points().add(device);
             addEdge(node1, node2, device.kind(), device);
         }
+    }
+
+    /** Returns whether the model says that {@code point} may reclose by itself {@code deadTimeNs} after a trip. */
+    public boolean mayReclose(Point point, long deadTimeNs) {
+        return deadTimeNs <= TimeUnit.MILLISECONDS.toNanos(autoRecloseMsByBreaker.getOrDefault(point.id(), -1L));
     }
 
     private void addPoint(Point point) {

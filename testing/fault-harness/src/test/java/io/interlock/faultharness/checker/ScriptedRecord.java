@@ -84,6 +84,13 @@ final class ScriptedRecord {
         Stream.of(behaviors).forEach(names::add);
     }
 
+    void setAutoReclose(String breaker, int delayMs) {
+        model.path("switches")
+                .valueStream()
+                .filter(device -> device.path("id").asText().equals(breaker))
+                .forEach(device -> ((ObjectNode) device).put("autoRecloseMs", delayMs));
+    }
+
     void addLoad(String node) {
         model.withArrayProperty("loads").addObject().put("node", node);
     }

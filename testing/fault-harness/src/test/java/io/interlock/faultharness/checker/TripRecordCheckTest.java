@@ -98,6 +98,28 @@ class TripRecordCheckTest {
         run.assertViolation(directory, expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"30000, true, NO_ACCIDENTS", "30000, false,", "1000, true,"})
+    void excusesNoRecloseThatTheDispatchHadToAnticipate(int autoRecloseMs, boolean isRecordedFirst, Promise expected)
+            throws IOException {
+        run.setAutoReclose("A.Q0", autoRecloseMs);
+        run.closeAtStart("A.Q0", "B.Q0", "B.Q9");
+        run.addObservation(new RecordedObservation.Storm(0));
+        run.reportPosition(4.5, "A.Q0", "OPEN");
+        if (isRecordedFirst) {
+            run.recordMovement("A.Q0", "OPEN", null);
+        }
+        run.decideClose(5, "DISPATCHED", "A.Q9", "p1");
+        if (!isRecordedFirst) {
+            run.recordMovement("A.Q0", "OPEN", null);
+        }
+        run.reportPosition(5.8, "A.Q0", "CLOSED");
+        run.recordMovement("A.Q0", "CLOSE", null);
+        run.startClosing(6, "p1", "A.Q9");
+        run.reportAccident(6, "p1");
+        run.assertViolation(directory, expected);
+    }
+
     @Test
     void excusesNoAccidentOfACommandThatFollowedTheTrip() throws IOException {
         run.addObservation(new RecordedObservation.Storm(0));

@@ -165,6 +165,12 @@ final class Drives {
             return;
         }
         checkForAccident(operation);
+        if (equipment.isClosed(device) != command.close()) {
+            equipment
+                    .getTrips()
+                    .recordMovement(
+                            device, command.close(), environment.loop().getMonotonicTimeNs(), operation.arrivalTimeNs);
+        }
         equipment.moveContact(device, command.close());
         executedCommandCount++;
         recordEvent(new FieldEvent.CommandExecuted(device.station(), command.permitId(), device.id(), command.close()));
@@ -180,7 +186,9 @@ final class Drives {
         AccidentKind kind = findAccident(operation);
         if (kind != null) {
             operation.hasCausedAccident = true;
-            Trip cause = equipment.getTrips().findCause(operation.arrivalTimeNs, () -> findAccident(operation) != null);
+            Trip cause = equipment
+                    .getTrips()
+                    .findCause(device, operation.arrivalTimeNs, () -> findAccident(operation) != null);
             accidentLog.addAccident(new Accident(kind.name(), device.id(), command.permitId(), cause));
             recordEvent(new FieldEvent.AccidentOccurred(device.station(), command.permitId(), device.id(), kind));
         }

@@ -123,7 +123,7 @@ final class FieldEquipment {
             case BAD_QUALITY -> contact | REPORTS_BAD_QUALITY;
         };
         if ((bits & IS_CLOSED) != contact) {
-            trips.recordMovement(device, contact == 0, loop.getMonotonicTimeNs());
+            trips.recordMovement(device, contact == 0, loop.getMonotonicTimeNs(), null);
         }
         if (storedValues.get(device.index()) != (IS_STORED | bits)) {
             storeDevice(device, bits);
@@ -131,7 +131,7 @@ final class FieldEquipment {
     }
 
     void tripBreaker(Device breaker) {
-        trips.recordMovement(breaker, false, loop.getMonotonicTimeNs());
+        trips.recordMovement(breaker, false, loop.getMonotonicTimeNs(), null);
         moveContact(breaker, false);
     }
 

@@ -33,6 +33,9 @@ final class ProtectionTrips {
     private final FieldView view;
     private final RandomGenerator random;
 
+    /** Without any {@code autoRecloseMs} in the model, every breaker of a line recloses. */
+    private final boolean hasAutoRecloseSettings;
+
     /** The most exposed line first. */
     private final List<Branch> lines;
 
@@ -44,6 +47,7 @@ final class ProtectionTrips {
         this.simulator = simulator;
         this.view = view;
         random = context.random().split();
+        hasAutoRecloseSettings = view.getModel().switches().stream().anyMatch(device -> device.autoRecloseMs() != null);
         lines = Outages.pickSample(view.getModel().lines(), Long.MAX_VALUE, random);
         stormBreakersOfStations = List.copyOf(storm.trippedBreakers().stream()
                 .collect(
@@ -75,12 +79,19 @@ final class ProtectionTrips {
         int deadTimeMs = random.nextInt(MIN_DEAD_TIME_MS, isDelayed ? MAX_DELAYED_DEAD_TIME_MS : MAX_FAST_DEAD_TIME_MS);
         context.scheduler().runAfter(simulator.tripLineAsync(line.id()), breakers -> {
             breakers.forEach(breaker -> view.setClosed(breaker, false));
-            context.scheduler().scheduleAfter(deadTimeMs, () -> recloseLine(line, breakers));
+            context.scheduler().scheduleAfter(deadTimeMs, () -> recloseLine(line, breakers, deadTimeMs));
         });
     }
 
-    private void recloseLine(Branch line, List<String> breakers) {
-        breakers.forEach(breaker -> moveBreaker(breaker, Indication.CLOSED, () -> view.setClosed(breaker, true)));
+    private void recloseLine(Branch line, List<String> breakers, int deadTimeMs) {
+        for (String breaker : breakers) {
+            Integer autoRecloseMs = view.getDevice(breaker).autoRecloseMs();
+            if (!hasAutoRecloseSettings || (autoRecloseMs != null && deadTimeMs <= autoRecloseMs)) {
+                moveBreaker(breaker, Indication.CLOSED, () -> view.setClosed(breaker, true));
+            } else {
+                view.recordOutage(breaker);
+            }
+        }
         if (random.nextDouble() < PERMANENT_FAULT_PROBABILITY) {
             context.scheduler().scheduleAfter(FAULT_CLEARING_TIME_MS, () -> lockOutLine(line));
         }

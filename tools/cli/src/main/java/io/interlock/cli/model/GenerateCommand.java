@@ -4,6 +4,7 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.RadialGridGenerator;
+import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.ModelFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -41,6 +42,11 @@ final class GenerateCommand implements Callable<Integer> {
             description = "Random seed (default: ${DEFAULT-VALUE}).")
     private long seed;
 
+    @Option(
+            names = "--storm-equipment",
+            description = "Give the breakers at line ends an auto-reclose of 30 s, as a restoration does.")
+    private boolean hasStormEquipment;
+
     @Option(names = "--output", paramLabel = "FILE", required = true, description = "The model file to write.")
     private Path outputFile;
 
@@ -52,7 +58,7 @@ final class GenerateCommand implements Callable<Integer> {
         ModelDefinition model = primaryCount == null
                 ? GridGenerator.generate(stationCount, seed)
                 : RadialGridGenerator.generate(primaryCount, seed);
-        ModelFiles.write(outputFile, model);
+        ModelFiles.write(outputFile, hasStormEquipment ? StormEquipment.addToModel(model) : model);
         spec.commandLine()
                 .getOut()
                 .printf(

@@ -6,9 +6,11 @@ import io.interlock.cli.deployment.LocalClusterMixin;
 import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.LocalCluster;
 import io.interlock.deployment.LocalClusterOptions;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages.Scenario;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
@@ -172,8 +174,7 @@ public final class BenchCommand implements Subcommand {
             return measureCluster(Json.read(clusterFile, ClusterFile.class), Map.of(), settings);
         }
         try (ClusterWorkspace workspace = new ClusterWorkspace(directory)) {
-            Path model =
-                    modelFile != null ? modelFile : workspace.writeModel(GridGenerator.generate(stationCount, seed));
+            Path model = modelFile != null ? modelFile : workspace.writeModel(generateModel(settings));
             printProgress("Starting a cluster in " + workspace.getClusterDirectory());
             LocalClusterOptions options = localCluster
                     .createOptions(model, workspace.getClusterDirectory())
@@ -187,6 +188,11 @@ public final class BenchCommand implements Subcommand {
             cluster.getProcesses().forEach((name, process) -> processIds.put(name, process.getPid()));
             return measureCluster(cluster.getClusterFile(), processIds, settings);
         }
+    }
+
+    private ModelDefinition generateModel(BenchSettings settings) {
+        ModelDefinition model = GridGenerator.generate(stationCount, seed);
+        return settings.restoration() == null ? model : StormEquipment.addToModel(model);
     }
 
     private BenchSettings createSettings() {

@@ -32,6 +32,8 @@ public enum ImportWarning {
     DIRECT_EARTH(
             "Earths without a switch of their own became earthing switches, and are unknown until their station reports them."),
     BOTH_ENDS_ON_ONE_NODE("Equipment with both ends on one node got an auxiliary node that is joined to the first."),
+    AUTO_RECLOSE_ASSUMED(
+            "These reclosers and breakers at line ends are assumed to reclose within 30 s of a trip, unless an overlay sets auto_reclose_ms."),
     POSITION_MISSING("Switches without a position in the source are normally closed."),
     POSITION_NOT_NORMAL("These switches were not in their normal position (Switch.normalOpen), which the model keeps."),
     INFEED_LOAD(

@@ -53,7 +53,7 @@ public final class ModelAssembler {
         EarthResolver.rejectUnconfirmedEarthsAtSources(network);
         QuestionFinder.classifySourceBreakers(network);
         network.throwIfInvalid();
-        return new ModelAssembler(network).buildModel();
+        return AutoRecloseAssigner.assignTimes(network, new ModelAssembler(network).buildModel());
     }
 
     private ModelDefinition buildModel() {

@@ -42,6 +42,7 @@ public final class SourceNetwork {
     private final Map<String, List<String>> classesById = new HashMap<>();
     private final Set<String> jointNodes = new HashSet<>();
     private final Map<String, String> linesByEquipment = new HashMap<>();
+    private final Map<String, Integer> recloseTimesMsById = new HashMap<>();
     private final Overlay overlay;
     private int errorCount;
 
@@ -80,6 +81,16 @@ public final class SourceNetwork {
                 .filter(Objects::nonNull)
                 .toList();
         return jointNodes.contains(node) || Set.copyOf(lineIds).size() < lineIds.size();
+    }
+
+    /** Records one step of the reclose sequence of the switch {@code id}. Each step follows a trip of its own, so the longest counts. */
+    public void addRecloseStep(String id, int delayMs) {
+        recloseTimesMsById.merge(id, delayMs, Math::max);
+    }
+
+    @Nullable
+    Integer findRecloseTimeMs(String id) {
+        return recloseTimesMsById.get(id);
     }
 
     public void setNodeName(String node, String name) {

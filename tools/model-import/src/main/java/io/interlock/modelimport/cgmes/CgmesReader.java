@@ -2,6 +2,7 @@ package io.interlock.modelimport.cgmes;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.modelimport.assembly.Equipment;
 import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
@@ -82,6 +83,8 @@ public final class CgmesReader {
                 target.setLocation(object.getId(), containers.findLocation(object));
                 target.setNodeName(
                         object.getId(), Objects.requireNonNullElse(object.findValue(CimProperty.NAME), object.getId()));
+            } else if (object.hasValue(CimProperty.RECLOSE_SWITCH)) {
+                addRecloseStep(object);
             } else if (object.getClassName().equals("Analog")) {
                 MeasurementReader.addMeasurement(object, dataset, this::getTerminals, target);
             }
@@ -95,6 +98,16 @@ public final class CgmesReader {
                     .filter(index -> disconnectedNodes.contains(item.nodes().get(index)))
                     .forEach(index -> target.addDisconnectedTerminal(new SourceNetwork.Terminal(item.id(), index)));
         }
+    }
+
+    private void addRecloseStep(CimObject step) {
+        double delayMs = 1000 * step.getNumber(CimProperty.RECLOSE_DELAY, Switch.DEFAULT_AUTO_RECLOSE_MS / 1000.0);
+        if (!(delayMs >= 0 && delayMs <= Switch.MAX_AUTO_RECLOSE_MS)) {
+            throw step.createValueError(
+                    CimProperty.RECLOSE_DELAY, "is not from 0 to " + Switch.MAX_AUTO_RECLOSE_MS / 1000 + " seconds");
+        }
+        target.addRecloseStep(
+                Objects.requireNonNull(step.findValue(CimProperty.RECLOSE_SWITCH)), (int) Math.round(delayMs));
     }
 
     /** {@code part} is {@code branch} itself, or a clamp or cut on it. */

@@ -29,6 +29,8 @@ enum CimProperty {
     NOMINAL_VOLTAGE("BaseVoltage.nominalVoltage"),
     SWITCH_OPEN("Switch.open"),
     SWITCH_NORMAL_OPEN("Switch.normalOpen"),
+    RECLOSE_SWITCH("RecloseSequence.ProtectedSwitch"),
+    RECLOSE_DELAY("RecloseSequence.recloseDelay"),
     CLAMP_SEGMENT("Clamp.ACLineSegment"),
     CUT_SEGMENT("Cut.ACLineSegment"),
     GENERATING_UNIT("RotatingMachine.GeneratingUnit"),

@@ -1,6 +1,7 @@
 package io.interlock.modelimport.overlay;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.protocol.codec.CsvColumns;
 import io.interlock.protocol.codec.CsvRows;
@@ -12,7 +13,7 @@ import java.util.Locale;
 /**
  * One answered row of an overlay. Exactly one of {@code id} and {@code className} is not empty.
  *
- * @param value a {@link SwitchKind} name, the name of an external network, or "true" or "false"
+ * @param value a {@link SwitchKind} name, the name of an external network, milliseconds, or "true" or "false"
  * @param terminal for an added device, the number or station of the element's terminal; empty for all terminals
  * @param newId the id of an added device; empty for a derived one
  */
@@ -20,6 +21,8 @@ public record OverlayRow(
         long lineNumber, Setting setting, String id, String className, String value, String terminal, String newId) {
     static final CsvColumns COLUMNS =
             new CsvColumns(List.of("setting", "value"), List.of("id", "class", "terminal", "new_id"), List.of());
+
+    private static final int MIN_RECLOSE_TIME_MS = 200;
 
     static OverlayRow parseRow(CsvTable.Row row) {
         Setting setting = parseConstant(row, "setting", Setting.values());
@@ -36,6 +39,7 @@ public record OverlayRow(
         }
         String value = switch (setting) {
             case KIND -> parseConstant(row, "value", SwitchKind.values()).name();
+            case AUTO_RECLOSE_MS -> parseRecloseTime(row);
             case EXTERNAL_NETWORK -> parseNetworkName(row);
             default -> String.valueOf(row.getBoolean("value"));
         };
@@ -70,6 +74,20 @@ public record OverlayRow(
             throw new InvalidInputException(
                     getLabel() + " contradicts line " + other.lineNumber + " for '" + elementId + "'");
         }
+    }
+
+    /** A shorter time than any breaker needs was given in seconds. A separator could be a decimal point, so it is an error too. */
+    private static String parseRecloseTime(CsvTable.Row row) {
+        String value = row.get("value");
+        if (value.equals("0") || !value.matches(".*[0-9].*")) {
+            return row.getBoolean("value") ? Integer.toString(Switch.DEFAULT_AUTO_RECLOSE_MS) : "false";
+        }
+        int timeMs = value.matches("[0-9]{1,9}") ? Integer.parseInt(value) : -1;
+        if (timeMs < MIN_RECLOSE_TIME_MS || timeMs > Switch.MAX_AUTO_RECLOSE_MS) {
+            throw row.createError("value is \"%s\", expected yes, no, or milliseconds from %d to %d without a separator"
+                    .formatted(value, MIN_RECLOSE_TIME_MS, Switch.MAX_AUTO_RECLOSE_MS));
+        }
+        return Integer.toString(timeMs);
     }
 
     /** Sources that all said "no" would otherwise share a network, and count as synchronous. */

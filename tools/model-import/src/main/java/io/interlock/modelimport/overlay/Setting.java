@@ -11,6 +11,8 @@ public enum Setting {
     /** Whether an element does not exist, or a switch is permanently open. */
     REMOVE,
     SYNCHRO_CHECK,
+    /** The longest time from a trip of a breaker to its automatic reclose, or whether it has one. */
+    AUTO_RECLOSE_MS,
     EXTERNAL_NETWORK,
     /** Whether a load or shunt supplies customers. */
     CUSTOMER,
