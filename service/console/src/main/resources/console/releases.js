@@ -17,6 +17,7 @@ import { createPoller } from "./live-data.js";
 import { createLiveTable } from "./live-table.js";
 import { createFilters, formatCount, matchesText, STATION_COLUMN } from "./page-parts.js";
 import { getStationName } from "./station-names.js";
+import { describeCommandInDoubt } from "./switch-history.js";
 
 const MAX_RELEASE_COUNT = 500;
 const POLL_INTERVAL_MS = 3000;
@@ -46,7 +47,10 @@ export function createReleaseTable(title, onRelease) {
   const actions = createElement("div");
   const listOwnTrips = () =>
     list.switches.filter(
-      (row) => row.cause === "TRIPPED" && !row.releasedBy && !row.withdrawal && hasAuthority(getUser(), row.station),
+      (row) =>
+        row.cause === "TRIPPED" &&
+        !(row.releasedBy || row.withdrawal || row.commandInDoubt) &&
+        hasAuthority(getUser(), row.station),
     );
 
   function confirmRelease(switches, withdraw) {
@@ -66,14 +70,18 @@ export function createReleaseTable(title, onRelease) {
   const columns = {
     ...STATION_COLUMN,
     Switch: (row) => createStationLink(row.device, row.station, row.device),
-    Cause: (row) => [createBadge(row.cause), row.openedBy && ` by ${row.openedBy}`],
+    Cause: (row) =>
+      row.commandInDoubt
+        ? [createBadge("IN_DOUBT"), ` Opened ${describeCommandInDoubt(row.commandInDoubt)}`]
+        : [createBadge(row.cause), row.openedBy && ` by ${row.openedBy}`],
     Opened: (row) => row.openedAtWallTimeMs && formatTime(row.openedAtWallTimeMs),
     "Released by": (row) =>
       row.withdrawal ? `Withdrawn by ${row.withdrawal.user}: ${row.withdrawal.justification}` : row.releasedBy,
     "": (row) =>
       createActions(
         findStationObstacle(row.station),
-        createButton(row.releasedBy ? "Withdraw…" : "Release…", () => confirmRelease([row], Boolean(row.releasedBy))),
+        !row.releasedBy && createButton("Release…", () => confirmRelease([row], false)),
+        !row.withdrawal && createButton("Withdraw…", () => confirmRelease([row], true)),
       ),
   };
   const table = createLiveTable(title, columns, () => list.switches, { actions });
@@ -107,7 +115,8 @@ export function createReleasesPage(tabs, parameters) {
       createElement(
         "p",
         { class: "muted" },
-        "A supply plan closes these switches only after their release, which ends when they move.",
+        "A supply plan closes these switches only after their release, which ends when they move. ",
+        "After a withdrawal, any close that may energize the circuit is refused.",
       ),
       createFilters(FILTERS, parameters, poller.invalidate),
       table.element,

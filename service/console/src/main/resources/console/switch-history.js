@@ -10,7 +10,14 @@ export function listDecisions(page) {
   return page.decisions.map((decision) => ({ ...decision, currentPermit: page.currentPermits[decision.permitId] }));
 }
 
-export function describeMovementCause({ cause, user, omittedCount, foundAfterRestore }) {
+export function describeCommandInDoubt({ user, permitId }) {
+  return `while the command of ${user} to open it (permit ${permitId}) was in doubt`;
+}
+
+export function describeMovementCause({ cause, user, omittedCount, foundAfterRestore, commandInDoubt }) {
+  if (commandInDoubt) {
+    return describeCommandInDoubt(commandInDoubt);
+  }
   if (foundAfterRestore && cause === "UNCOMMANDED") {
     return "for an unknown reason before a restore";
   }

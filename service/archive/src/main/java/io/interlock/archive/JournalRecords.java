@@ -256,8 +256,12 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
         String cause = switch (movement.cause()) {
             case PERMIT -> "under permit " + movement.permitId();
             case RELAYED_COMMAND -> "on an unchecked command of the SCADA";
-            case UNCOMMANDED ->
-                movement.foundAfterRestore() ? "for an unknown reason before a restore" : "without a command";
+            case UNCOMMANDED -> {
+                if (movement.commandInDoubt() != null) {
+                    yield movement.commandInDoubt().describeCircumstance();
+                }
+                yield movement.foundAfterRestore() ? "for an unknown reason before a restore" : "without a command";
+            }
         };
         boolean isOpening = movement.action() == Action.OPEN;
         long untimedCount =

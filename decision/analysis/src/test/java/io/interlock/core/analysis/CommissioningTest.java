@@ -31,7 +31,6 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -456,9 +455,7 @@ class CommissioningTest {
         interlock.approveChange(
                 interlock.proposeModel(createNetwork("spare", "Q0").buildDefinition()));
 
-        List<String> verifiedPoints = listVerifiedPoints();
-        assertThat(verifiedPoints).doesNotContain("Q0");
-        KnownBugs.expectFailure("empty-bay-id", () -> assertThat(verifiedPoints).doesNotContain("spare"));
+        assertThat(listVerifiedPoints()).doesNotContain("Q0", "spare");
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundAfterRestore true if the first snapshot after a restore showed it, so that a lost command may explain it
  * @param omittedWallTimesMs the times of those omitted movements, oldest first. They were UNCOMMANDED, and alternate up to this
  *     one. Those from below format level 4 are missing.
+ * @param commandInDoubt for a breaker's UNCOMMANDED opening, a command to open it that may have caused it, or null
  */
 @SinceLevel(2)
 public record Movement(
@@ -27,7 +28,8 @@ public record Movement(
         long logTimeMs,
         long omittedCount,
         @SinceLevel(value = 4, omittable = true) boolean foundAfterRestore,
-        @SinceLevel(value = 4, omittable = true) List<Long> omittedWallTimesMs)
+        @SinceLevel(value = 4, omittable = true) List<Long> omittedWallTimesMs,
+        @SinceLevel(value = 5, omittable = true) @Nullable CommandInDoubt commandInDoubt)
         implements Resource {
     /** Creates a movement that no restore has hidden, without {@code omittedWallTimesMs}. */
     public Movement(
@@ -53,7 +55,16 @@ public record Movement(
                 logTimeMs,
                 omittedCount,
                 false,
-                List.of());
+                List.of(),
+                null);
+    }
+
+    /** A dispatched command that had no proven result when its breaker opened. That opening still counts as a trip. */
+    public record CommandInDoubt(String permitId, String user) {
+        /** Returns the words that follow "opened". */
+        public String describeCircumstance() {
+            return "while the command of %s to open it (permit %s) was in doubt".formatted(user, permitId);
+        }
     }
 
     /** What explains a movement. */

@@ -4,11 +4,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A switch that is open against its normal position, or a breaker after any recorded opening. A supply plan
- * closes it only after a release, which ends with its next movement. No command outside an order depends on a release.
+ * closes it only after a release, which ends with its next movement.
  *
  * @param openedBy the user whose command opened it
  * @param releasedBy the operator who released it, or null
- * @param withdrawal the withdrawal of its release, after which no order closes it; or null
+ * @param withdrawal the withdrawal of its release, after which no order closes it and WITHDRAWN_CIRCUIT refuses commands; or null
+ * @param commandInDoubt the command that may have opened this TRIPPED breaker on purpose, or null. Only a request that
+ *     names no other switch then releases it
  */
 public record OpenSwitch(
         String device,
@@ -17,7 +19,8 @@ public record OpenSwitch(
         @Nullable String openedBy,
         @Nullable Long openedAtWallTimeMs,
         @Nullable String releasedBy,
-        @Nullable Withdrawal withdrawal) {
+        @Nullable Withdrawal withdrawal,
+        Movement.@Nullable CommandInDoubt commandInDoubt) {
     /** {@code justification} is abbreviated; the archive has all of it. */
     public record Withdrawal(String user, String justification) {}
 
@@ -25,6 +28,11 @@ public record OpenSwitch(
     public boolean isUnreleasedTrip() {
         return (cause == Cause.TRIPPED || (cause == Cause.UNRECORDED && openedAtWallTimeMs != null))
                 && releasedBy == null;
+    }
+
+    /** Returns whether a release of all trips includes this switch. */
+    public boolean isReleasableInBulk() {
+        return isUnreleasedTrip() && withdrawal == null && commandInDoubt == null;
     }
 
     /** Why the switch is open. */

@@ -45,6 +45,9 @@ public enum ReasonCode {
     /** The model does not say whether the device is an earthing switch. */
     @SinceLevel(2)
     KIND_UNCONFIRMED,
+    /** A close may energize a circuit with a withdrawn release. The decider checks it, since it has no formula. */
+    @SinceLevel(5)
+    WITHDRAWN_CIRCUIT(RuleMode.OVERRIDABLE, false),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
     UNRECOGNIZED;
@@ -66,18 +69,21 @@ public enum ReasonCode {
     private final RuleMode defaultMode;
 
     ReasonCode(RuleMode defaultMode) {
-        hasFormula = true;
-        this.defaultMode = defaultMode;
+        this(defaultMode, true);
     }
 
     ReasonCode() {
-        hasFormula = false;
-        defaultMode = RuleMode.LOCKED;
+        this(RuleMode.LOCKED, false);
+    }
+
+    ReasonCode(RuleMode defaultMode, boolean hasFormula) {
+        this.defaultMode = defaultMode;
+        this.hasFormula = hasFormula;
     }
 
     /** Returns whether this code has a configurable mode. */
     public boolean isRule() {
-        return hasFormula && this != TAGGED;
+        return (hasFormula && this != TAGGED) || this == WITHDRAWN_CIRCUIT;
     }
 
     /** Returns true for the rules of openings, which count only if they hold for every value of the unknown readings. */

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * An operator's statement that plans may close {@code devices}, or its withdrawal.
  *
- * @param skipped the requested devices that are not open, or that have moved since the version that the request names
+ * @param skipped the requested devices that are not open, that have moved since the version that the request names, or that
+ *     opened while a command was in doubt and are not the only one requested
  */
 @SinceLevel(2)
 public record SwitchRelease(String user, boolean withdrawn, List<String> devices, List<String> skipped)

@@ -53,8 +53,7 @@ public final class StateQueries {
 
     /** Returns a checker with the rule modes and tags of {@code state} on {@code topology}, such as a modified copy. */
     public static SafetyChecker createChecker(InterlockState state, TopologyState topology) {
-        return new SafetyChecker(
-                state.getTables(), state.getSupervision(), topology, state.getRuleModes(), state.getLogTimeMs(), null);
+        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null);
     }
 
     /**

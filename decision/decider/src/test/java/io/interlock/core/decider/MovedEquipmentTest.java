@@ -59,6 +59,20 @@ class MovedEquipmentTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"b.Q1", "b.Q0", "b.Q9"})
+    void keepsATagInAnEmptyBayWhichNewEquipmentMayJoin(String device) {
+        activateModel(createNetworkWithEmptyBay("a", "b"));
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, device, null, null, "crew"));
+
+        assertUpdateRejected(
+                "from an empty bay to line 'L1'",
+                createNetworkWithEmptyBay("b", "a").buildDefinition());
+
+        activateModel(createNetworkWithEmptyBay("a", "b").addLoad("new", "end2"));
+        assertThat(interlock.getState().getTags()).hasSize(1);
+    }
+
+    @ParameterizedTest
     @CsvSource({"inner, a.Q1", "end, a.Q0"})
     void keepsATagInABayWithASecondBusbar(String node, String device) {
         activateModel(createNetwork("a", "b", "L1")
@@ -224,6 +238,14 @@ class MovedEquipmentTest {
         addBay(network, firstBay, 1, firstLine);
         addBay(network, secondBay, 2, "L2");
         return network;
+    }
+
+    private static TestNetworkBuilder createNetworkWithEmptyBay(String connectedBay, String emptyBay) {
+        TestNetworkBuilder network = new TestNetworkBuilder().addSource("G", "bus");
+        addBay(network, connectedBay, 1, "L1");
+        return network.addDisconnector(emptyBay + ".Q1", "bus", "inner2", Position.CLOSED)
+                .addBreaker(emptyBay + ".Q0", "inner2", "outer2", Position.CLOSED)
+                .addDisconnector(emptyBay + ".Q9", "outer2", "end2", Position.CLOSED);
     }
 
     private static void addBay(TestNetworkBuilder network, String bay, int number, String line) {

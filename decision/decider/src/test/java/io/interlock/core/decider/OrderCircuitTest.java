@@ -357,8 +357,29 @@ class OrderCircuitTest extends AbstractOrderTest {
         interlock.changePoint("C", PointValue.OPEN);
         interlock.changePoint("V", PointValue.DEAD);
 
-        KnownBugs.expectFailure(
-                "field-151", () -> assertThat(getOrder(id).stopReason()).isNotNull());
+        assertThat(getOrder(id).stopReason()).contains("C at A tripped");
+    }
+
+    @Test
+    void stopsOnlyOnceForATripWhoseSensorReportsAfterTheResumption() {
+        String id = startOrderBesideTieLines(1, true);
+        interlock.changePoint("C", PointValue.OPEN);
+        interlock.submitRequest("alice", new Request.OrderRequest.ResumeOrder(null, id, "checked", List.of()));
+
+        interlock.changePoint("V", PointValue.DEAD);
+
+        assertThat(getOrder(id).stopReason()).isNull();
+    }
+
+    @Test
+    void continuesIfASensorFailsLongAfterATrip() {
+        String id = startOrderBesideTieLines(5, true);
+        interlock.changePoint("C", PointValue.OPEN);
+        interlock.advanceTime(16_000);
+
+        interlock.changePoint("V", PointValue.DEAD);
+
+        assertThat(getOrder(id).stopReason()).isNull();
     }
 
     @Test
@@ -417,8 +438,7 @@ class OrderCircuitTest extends AbstractOrderTest {
         interlock.changePoint("C", PointValue.OPEN);
         interlock.changePoint("V", PointValue.DEAD);
 
-        KnownBugs.expectFailure(
-                "field-151", () -> assertThat(getOrder(id).stopReason()).isNotNull());
+        assertThat(getOrder(id).stopReason()).contains("C at A tripped");
     }
 
     @Test

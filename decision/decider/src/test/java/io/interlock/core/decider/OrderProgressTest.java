@@ -5,6 +5,7 @@ import static io.interlock.core.model.Action.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Outcome;
@@ -13,6 +14,7 @@ import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
@@ -124,6 +126,9 @@ class OrderProgressTest extends AbstractOrderTest {
         String id = startClosing("Q1");
         assertRejected("alice", createStep(id, "Q1", CLOSE), "conductor down");
 
+        // A close outside an order, which this rule or its override must permit, ends the withdrawal.
+        interlock.applyChange(
+                new AdminAction.SetRuleMode(ReasonCode.WITHDRAWN_CIRCUIT, RuleMode.DO_NOT_CHECK, null, null));
         interlock.executeInField(interlock.requestAndDispatch("Q1", CLOSE));
         interlock.executeInField(interlock.requestAndDispatch("Q1", OPEN));
         runStep("alice", createStep(startClosing("Q1"), "Q1", CLOSE));

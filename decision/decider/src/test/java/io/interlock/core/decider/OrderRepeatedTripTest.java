@@ -1,14 +1,14 @@
 package io.interlock.core.decider;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.testing.KnownBugs;
+import io.interlock.core.state.InterlockState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,18 +47,14 @@ class OrderRepeatedTripTest extends AbstractOrderTest {
     }
 
     @Test
-    void limitsTheInterruptionsOfAChatteringBreaker() {
+    void emitsNoOrderEventForTheRepeatedTripsOfAChatteringBreaker() {
         interlock.changePoint("F0", PointValue.OPEN);
 
-        long interruptionCount = IntStream.range(0, 100)
-                .mapToLong(index -> {
-                    repeatTrip("F0");
-                    return getInterruptionTimeMs();
-                })
-                .distinct()
-                .count();
+        long previousCount = countOrderEvents();
 
-        assertThat(interruptionCount).isLessThan(30);
+        IntStream.range(0, 100).forEach(index -> repeatTrip("F0"));
+
+        assertThat(countOrderEvents()).isPositive().isEqualTo(previousCount);
     }
 
     @Test
@@ -70,8 +66,19 @@ class OrderRepeatedTripTest extends AbstractOrderTest {
 
         repeatTrip("F0");
 
-        Throwable rejection = catchThrowable(() -> interlock.submitRequest("alice", resumption));
-        KnownBugs.expectFailure("chatter-resume", () -> assertThat(rejection).isNotNull());
+        assertRejected("alice", resumption, "F0 at A tripped");
+        var currentKey = new Request.OrderRequest.InterruptionKey(1, getInterruptionTimeMs());
+        interlock.submitRequest(
+                "alice", new Request.OrderRequest.ResumeOrder(null, orderId, "contact fixed", List.of(currentKey)));
+        assertThat(getOrder(orderId).stopReason()).isNull();
+    }
+
+    private long countOrderEvents() {
+        InterlockState replica = new InterlockState(interlock.getModels());
+        return interlock.getEntries().stream()
+                .flatMap(entry -> replica.applyEntry(entry, entry.term()).events().stream())
+                .filter(event -> event.resource() instanceof SwitchingOrder)
+                .count();
     }
 
     private void repeatTrip(String breaker) {

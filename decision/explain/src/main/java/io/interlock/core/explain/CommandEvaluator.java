@@ -211,6 +211,11 @@ public final class CommandEvaluator {
         return new CommandEffect(state, command).createPreview();
     }
 
+    /** Says that {@code close} may energize the circuit of {@code end}, under {@code code} and {@code mode}. */
+    public Reason explainWithdrawal(Command close, WithdrawnEnd end, ReasonCode code, RuleMode mode) {
+        return end.createReason(new ReasonWriter(state, SwitchMovement.of(model, close), texts), code, mode);
+    }
+
     /** Says why the command of {@code approval} is permitted. */
     public PermitBasis explainApproval(Verdict.Approval approval) {
         return explainApproval(approval, null);

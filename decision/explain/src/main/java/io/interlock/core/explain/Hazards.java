@@ -21,6 +21,7 @@ public final class Hazards {
             case NETWORK_SPLIT -> "split the network";
             case EARTH_SPREAD -> "extend an earthed zone";
             case UNDEFINED_AREA -> "connect a section of undefined state";
+            case WITHDRAWN_CIRCUIT -> "energize a withdrawn circuit";
             case TAGGED -> "defeat a safety tag";
             case POSITION_UNKNOWN -> "move a switch of unknown position";
             case KIND_UNCONFIRMED -> "move an earthing switch";

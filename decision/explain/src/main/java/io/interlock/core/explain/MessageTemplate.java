@@ -22,6 +22,7 @@ enum MessageTemplate {
     SEVERAL_LOADS("{count} loads, including {target}"),
     NETWORK_SPLIT("this would split the network into two unsynchronized parts"),
     BYPASS_REMOVAL("this would remove the bypass of moving {target}"),
+    WITHDRAWN_CIRCUIT("this could energize the withdrawn circuit of {target}"),
     HOLD_ENERGIZED("this could energize {target}"),
     HOLD_ISOLATION_REMOVED("this could reconnect {target}"),
     HOLD_EARTH_REMOVED("this would remove an earth from {target}"),

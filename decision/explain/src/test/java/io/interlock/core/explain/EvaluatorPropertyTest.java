@@ -92,7 +92,7 @@ class EvaluatorPropertyTest {
         assertThat((long) latitudeCounts.getOrDefault(Latitude.UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON, 0))
                 .isLessThanOrEqualTo(caseCount / 10_000);
         assertThat(codeCounts.keySet())
-                .containsAll(ReasonCode.RULES)
+                .containsAll(RandomScenario.RULES)
                 .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.TAGGED);
         assertThat(codeCounts.values()).allMatch(count -> count >= 100);
     }

@@ -55,7 +55,7 @@ class ExposureTest {
     private static long checkSeed(long seed) {
         RandomScenario generator = new RandomScenario(seed, seed % 10 == 9 ? 4 : 1);
         Scenario scenario = generator.getScenario();
-        for (ReasonCode rule : ReasonCode.RULES) {
+        for (ReasonCode rule : RandomScenario.RULES) {
             boolean isChecked = seed % 2 == 0 || rule == ReasonCode.DISCONNECTOR_IN_TRAVEL || seed % 10 == 9;
             scenario.setMode(
                     rule,

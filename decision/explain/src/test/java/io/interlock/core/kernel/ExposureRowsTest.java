@@ -6,6 +6,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.SwitchMovement;
@@ -247,7 +248,7 @@ class ExposureRowsTest {
         }
 
         private boolean isBlockedWithOnly(ReasonCode lockedRule) {
-            ReasonCode.RULES.forEach(
+            RandomScenario.RULES.forEach(
                     rule -> scenario.setMode(rule, rule == lockedRule ? RuleMode.LOCKED : RuleMode.DO_NOT_CHECK));
             return !new Oracle(scenario.getOracleState())
                     .findBlockingPermits(command)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.logic.Atom;
@@ -348,7 +349,7 @@ class KernelComponentTest {
 
     @Test
     void limitsTheOverridesOfTwoRulesToNamedDisconnectors() {
-        assertThat(ReasonCode.RULES)
+        assertThat(RandomScenario.RULES)
                 .filteredOn(code -> Rules.getRule(code).namesDisconnectors())
                 .containsExactly(DISCONNECTOR_IN_TRAVEL, ReasonCode.BYPASS_REMOVAL);
     }

@@ -123,7 +123,7 @@ public final class Restrictions {
     public String describeOpening(int device) {
         OpenSwitch opening = Objects.requireNonNull(state.findOpenSwitch(device));
         return switch (opening.cause()) {
-            case TRIPPED -> "has tripped";
+            case TRIPPED -> OrderRules.describeTrip(opening);
             case SWITCHED_OFF ->
                 "was opened " + (opening.openedBy() == null ? "outside this service" : "by " + opening.openedBy());
             case UNRECORDED -> "is open for no recorded reason";

@@ -15,6 +15,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PilotReport;
 import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.PointVerification;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
@@ -413,6 +414,13 @@ public final class InterlockState implements OrderContext {
                 getTables(),
                 device,
                 orders.getMark(getModel().getPoints().getId(device)).withdrawal());
+    }
+
+    @Override
+    public OpenSwitch.@Nullable Withdrawal findWithdrawal(int device) {
+        return !orders.hasWithdrawals() || getSupervision().findKnownValue(device, getTables()) == Reading.CLOSED
+                ? null
+                : orders.getMark(getModel().getPoints().getId(device)).withdrawal();
     }
 
     /** Returns null if the reading of {@code point} is known, or never was. */

@@ -11,7 +11,12 @@ import java.util.Set;
 /** Checks that an override concerns only overridable rules, has two users, and covers one command. */
 record OverrideCheck(RunHistory run, Report report) {
     private static final Set<String> OVERRIDABLE_RULES = Set.of(
-            "EARTH_BOUNDARY_LOAD", "DISCONNECTOR_CHARGING", "LOAD_INTERRUPTION", "NETWORK_SPLIT", "BYPASS_REMOVAL");
+            "EARTH_BOUNDARY_LOAD",
+            "DISCONNECTOR_CHARGING",
+            "LOAD_INTERRUPTION",
+            "NETWORK_SPLIT",
+            "BYPASS_REMOVAL",
+            "WITHDRAWN_CIRCUIT");
 
     /** {@code approvalNs} is the time of the first attempt to approve by a user other than the requester. */
     private record Grant(RecordedDecision refusal, long approvalNs) {

@@ -37,7 +37,14 @@ public final class TripsCommand extends ClientCommand {
                     device -> device.openedAtWallTimeMs() == null
                             ? null
                             : Instant.ofEpochMilli(device.openedAtWallTimeMs()))
-            .addColumn("OPENED BY", OpenSwitch::openedBy)
+            .addColumn(
+                    "OPENED BY",
+                    device -> device.commandInDoubt() == null
+                            ? device.openedBy()
+                            : "possibly %s (permit %s was in doubt)"
+                                    .formatted(
+                                            device.commandInDoubt().user(),
+                                            device.commandInDoubt().permitId()))
             .addColumn("RELEASED BY", OpenSwitch::releasedBy)
             .addColumn(
                     "WITHDRAWN BY",
@@ -67,7 +74,8 @@ public final class TripsCommand extends ClientCommand {
             @Parameters(paramLabel = "DEVICE") @Nullable List<String> devices,
             @Option(
                             names = "--all",
-                            description = "Every tripped breaker in your area whose release was not withdrawn.")
+                            description =
+                                    "Every tripped breaker in your area whose release was not withdrawn, unless it opened while a command was in doubt.")
                     boolean all,
             @Mixin Justification justification) {
         if (all == (devices != null)) {
@@ -81,9 +89,7 @@ public final class TripsCommand extends ClientCommand {
             OpenSwitchList list =
                     session.getSupervision().listOpenSwitches(station).join();
             List<String> tripped = list.switches().stream()
-                    .filter(device -> device.isUnreleasedTrip()
-                            && device.withdrawal() == null
-                            && user.hasAuthority(device.station()))
+                    .filter(device -> device.isReleasableInBulk() && user.hasAuthority(device.station()))
                     .map(OpenSwitch::device)
                     .toList();
             try {
@@ -152,7 +158,9 @@ public final class TripsCommand extends ClientCommand {
                 ignored -> Stream.concat(
                         Stream.of(headline),
                         skipped.stream()
-                                .map(device -> "Skipped " + device + ": it needs no release, or has just moved.")),
+                                .map(
+                                        device -> "Skipped " + device
+                                                + ": it needs no release, has just moved, or opened while a command was in doubt and must be released alone.")),
                 skipped.isEmpty());
     }
 }

@@ -89,8 +89,7 @@ public record DecisionContext(
     }
 
     public SafetyChecker createChecker() {
-        return new SafetyChecker(
-                getTables(), state.getSupervision(), state.getTopology(), state.getRuleModes(), logTimeMs, loggedProof);
+        return new SafetyChecker(state, state.getTopology(), /* checksReleases= */ true, logTimeMs, loggedProof);
     }
 
     /** Returns the current value of an outstanding or ended permit. */

@@ -23,6 +23,9 @@ final class OverrideScope {
         }
         Map<ReasonCode, IntSet> waivers = new EnumMap<>(ReasonCode.class);
         for (Reason reason : approvedReasons) {
+            if (!ReasonCode.CHECKED_CODES.contains(reason.code())) {
+                continue;
+            }
             waivers.computeIfAbsent(reason.code(), unused -> new IntOpenHashSet())
                     .addAll(
                             Rules.getRule(reason.code()).namesDisconnectors()

@@ -30,6 +30,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.prover.search.ProofCodec;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.supervision.Supervision;
@@ -53,25 +54,31 @@ public final class SafetyChecker {
     private final long logTimeMs;
     private final CommandEvaluator evaluator;
     private final @Nullable EncodedProof loggedProof;
+    private final @Nullable ReleaseCheck releaseCheck;
 
-    /** Unless {@code loggedProof} is null, it replaces the search for the proofs of a command's own rules. */
+    /**
+     * Creates a checker with the rule modes and tags of {@code state}.
+     *
+     * @param checksReleases false for a plan, which no override lets pass a withdrawal, and which therefore checks releases itself
+     * @param loggedProof unless null, it replaces the search for the proofs of a command's own rules
+     */
     public SafetyChecker(
-            NetworkTables tables,
-            Supervision supervision,
+            InterlockState state,
             TopologyState topology,
-            RuleModes modes,
+            boolean checksReleases,
             long logTimeMs,
             @Nullable EncodedProof loggedProof) {
         this.loggedProof = loggedProof;
-        this.supervision = supervision;
-        this.tables = tables;
+        supervision = state.getSupervision();
+        tables = state.getTables();
         this.model = topology.getModel();
-        this.modes = modes;
+        modes = state.getRuleModes();
         this.logTimeMs = logTimeMs;
         evaluator = new CommandEvaluator(
                 topology,
                 modes,
                 point -> tables.stations().getAgeMs(topology.getModel().getPointStation(point), logTimeMs));
+        releaseCheck = checksReleases ? new ReleaseCheck(state, topology, evaluator) : null;
     }
 
     /** Returns the command on the switch {@code deviceId}, or throws {@link RejectedException}. */
@@ -160,7 +167,8 @@ public final class SafetyChecker {
                         : evaluator.withLoggedProofs(
                                 ProofCodec.decodeProofs(model, SwitchMovement.of(model, command), loggedProof.bytes())))
                 .checkRequest(request);
-        return bindToAuthorization(verdict, request);
+        Verdict bound = bindToAuthorization(verdict, request);
+        return releaseCheck == null ? bound : releaseCheck.extendVerdict(command, bound, overriddenReasons);
     }
 
     /** The evaluator is not trusted, so the kernel's authorization says what is permitted, and which permits are voided. */

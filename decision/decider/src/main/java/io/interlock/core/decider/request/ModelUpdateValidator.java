@@ -49,6 +49,13 @@ final class ModelUpdateValidator {
                 .listPendingDevices()
                 .forEach(device -> requireDevice(device, "a command pending at its station"));
         tables.tags().listTagsNearChanges(migration).forEach(new TagLocationValidator(current, next)::validateTag);
+        migration
+                .getGainedEquipment()
+                .keySet()
+                .intStream()
+                .filter(point ->
+                        current.getGrid().isSwitch(point) && state.getTopology().isTagged(point))
+                .forEach(device -> requireDevice(current.getGrid().getPoints().getId(device), "a do-not-operate tag"));
         try {
             state.getRuleModes().validateScopes(next.getGrid());
         } catch (InvalidInputException e) {
@@ -101,6 +108,11 @@ final class ModelUpdateValidator {
         if (lost != null) {
             throw RejectedException.createConflict(
                     "The model moves device '" + device + "' away from " + lost + ", but it has " + cause);
+        }
+        Equipment gained = migration.getGainedEquipment().get(point);
+        if (gained != null && current.getEquipment().contains(gained)) {
+            throw RejectedException.createConflict(
+                    "The model moves device '" + device + "' from an empty bay to " + gained + ", but it has " + cause);
         }
         if (migration.getNextPoint(point) == IdIndex.ABSENT) {
             throw RejectedException.createConflict(

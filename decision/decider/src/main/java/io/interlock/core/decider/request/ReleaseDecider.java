@@ -112,7 +112,8 @@ public final class ReleaseDecider {
         GridModel model = state.getModel();
         List<String> accepted = new ArrayList<>();
         List<String> skipped = new ArrayList<>();
-        for (String id : new LinkedHashSet<>(request.devices())) {
+        Set<String> ids = new LinkedHashSet<>(request.devices());
+        for (String id : ids) {
             int device = model.getPoints().findIndex(id);
             if (device == IdIndex.ABSENT || !model.isSwitch(device)) {
                 throw RejectedException.createNotFound("switch", id);
@@ -126,7 +127,10 @@ public final class ReleaseDecider {
             boolean isCurrent = (state.findOpenSwitch(device) != null || endsWithdrawal)
                     && (movement == null || movement.networkVersion() <= seenVersion)
                     && (request.withdraw() || state.getOrders().getMark(id).withdrawalVersion() <= seenVersion);
-            (isCurrent ? accepted : skipped).add(id);
+            // An operator may have opened that breaker on purpose, so it needs a decision of its own.
+            boolean needsOwnRelease =
+                    !request.withdraw() && ids.size() > 1 && movement != null && movement.commandInDoubt() != null;
+            (isCurrent && !needsOwnRelease ? accepted : skipped).add(id);
         }
         return new SwitchRelease(user.name(), request.withdraw(), List.copyOf(accepted), List.copyOf(skipped));
     }

@@ -21,6 +21,10 @@ import java.util.stream.LongStream;
 
 /** A seeded random network, with a stream of reading changes and commands. */
 public final class RandomScenario {
+    /** The configurable rules that the kernel checks. */
+    public static final List<ReasonCode> RULES =
+            ReasonCode.CHECKED_CODES.stream().filter(ReasonCode::isRule).toList();
+
     /** From this seed on, breakers trip often and may reclose, and dispatched disconnectors report their travel. */
     public static final long FIRST_STORM_SEED = 1L << 40;
 
@@ -77,11 +81,11 @@ public final class RandomScenario {
             scenario.addPortableEarth(selectNode());
         }
         if (random.nextInt(3) == 0) {
-            ReasonCode.RULES.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
+            RULES.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
         } else if (random.nextInt(3) == 0) {
             // With a single rule, no other rule can mask a missed conflict.
-            ReasonCode.RULES.forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
-            scenario.setMode(selectElement(ReasonCode.RULES), RuleMode.LOCKED);
+            RULES.forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
+            scenario.setMode(selectElement(RULES), RuleMode.LOCKED);
         }
     }
 

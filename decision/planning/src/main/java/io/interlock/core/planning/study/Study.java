@@ -6,7 +6,6 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
-import io.interlock.core.decider.StateQueries;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -38,7 +37,7 @@ public final class Study {
     public Study(InterlockState state) {
         this.state = state;
         topology = state.getTopology().copy();
-        checker = StateQueries.createChecker(state, topology);
+        checker = new SafetyChecker(state, topology, /* checksReleases= */ false, state.getLogTimeMs(), null);
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);
         voltages = new VoltageFollower(graph, undoLog);

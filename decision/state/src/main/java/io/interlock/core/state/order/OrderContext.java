@@ -27,6 +27,9 @@ public interface OrderContext {
     @Nullable
     OpenSwitch findOpenSwitch(int device);
 
+    /** Returns the withdrawal of the release of {@code device}, unless its last known position is CLOSED. */
+    OpenSwitch.@Nullable Withdrawal findWithdrawal(int device);
+
     @Nullable
     User findUser(String name);
 }

@@ -20,15 +20,17 @@ final class OrderProgress {
     private final OrderContext state;
     private final SwitchingOrder order;
     private final boolean isAtCircuitTripLevel;
+    private final boolean countsEveryTrip;
     private final long wallTimeMs;
     private List<OrderStep> steps;
     private boolean isChanged;
     private int nextIndex;
 
-    OrderProgress(OrderContext state, SwitchingOrder order, boolean isAtCircuitTripLevel, long wallTimeMs) {
+    OrderProgress(OrderContext state, SwitchingOrder order, int formatLevel, long wallTimeMs) {
         this.state = state;
         this.order = order;
-        this.isAtCircuitTripLevel = isAtCircuitTripLevel;
+        isAtCircuitTripLevel = formatLevel >= OrderTable.CIRCUIT_TRIP_LEVEL;
+        countsEveryTrip = formatLevel >= OrderTable.LATE_EVIDENCE_LEVEL;
         this.wallTimeMs = wallTimeMs;
         steps = order.steps();
         nextIndex = order.completedStepCount();
@@ -83,8 +85,8 @@ final class OrderProgress {
         return isChanged && steps.stream().anyMatch(OrderProgress::isAttemptedClose);
     }
 
-    /** Interrupts the close of a device that {@code trip} has disconnected. The report of that close may still be due. */
-    void applyUpstreamTrip(Movement trip, IntList indices) {
+    /** Interrupts the close of a device that {@code trip} has disconnected. The report of that close may still be due. A trip that {@code isLate}, from an earlier entry, does not repeat its interruption or replace a newer one. */
+    void applyUpstreamTrip(Movement trip, boolean isLate, IntList indices) {
         int pendingIndex = findFirstPending(indices);
         String permitId = pendingIndex == NONE ? null : steps.get(pendingIndex).permitId();
         int index = permitId != null && state.findOutstandingPermit(permitId) != null
@@ -94,7 +96,11 @@ final class OrderProgress {
             return;
         }
         OrderStep step = steps.get(index);
-        if (step.action() == Action.CLOSE
+        OrderStep.Interruption previous = step.interruption();
+        boolean isKnown =
+                isLate && previous != null && previous.needsResume() && previous.wallTimeMs() >= trip.wallTimeMs();
+        if (!isKnown
+                && step.action() == Action.CLOSE
                 && (step.completion() == null || step.completion().moved())) {
             String message =
                     OrderRules.describeDeparture(state, trip).message() + " This step may have closed onto a fault.";
@@ -189,14 +195,15 @@ final class OrderProgress {
 
     /**
      * A trip replaces an unresolved interruption, so that a request to resume must have seen it. It inherits needsResume. A
-     * repeated trip does so only if the breaker's previous movement was archived, which rate-limits a chattering contact.
+     * repeated trip changes only the time, which emits no event. At format level 4, it does so only if the breaker's previous
+     * movement was archived.
      */
     private void replaceInterruption(int index, Movement movement, OrderStep.Interruption trip) {
         OrderStep step = steps.get(index);
         OrderStep.Interruption previous = step.hasUnresolvedInterruption() ? step.interruption() : null;
         if (previous == null
                 || !previous.message().equals(trip.message())
-                || (movement.omittedCount() == 0 && previous.wallTimeMs() != trip.wallTimeMs())) {
+                || ((countsEveryTrip || movement.omittedCount() == 0) && previous.wallTimeMs() != trip.wallTimeMs())) {
             boolean needsResume = trip.needsResume() || (previous != null && previous.needsResume());
             setStep(
                     index,

@@ -92,7 +92,8 @@ public final class OrderRules {
         if (isRestricted.test(device)) {
             return findRestriction(state, device) + " A plan or order closes it only after a release.";
         }
-        OptionalInt end = circuits.findRestrictedEnd(device, isRestricted);
+        OptionalInt end =
+                circuits.findRestrictedEnds(device, isRestricted).intStream().findFirst();
         return end.isEmpty()
                 ? null
                 : "%s Closing %s may energize its circuit, which a plan or order does only after a release."
@@ -103,21 +104,25 @@ public final class OrderRules {
 
     /** Returns a sentence on the unreleased trip or the withdrawal of {@code device}, or null if it has neither. */
     public static @Nullable String findRestriction(OrderContext state, int device) {
+        OpenSwitch.Withdrawal withdrawal = state.findWithdrawal(device);
+        if (withdrawal != null) {
+            return describeWithdrawal(state.getModel().describePoint(device), withdrawal);
+        }
         OpenSwitch opening = state.findOpenSwitch(device);
-        if (opening == null) {
-            return null;
-        }
-        OpenSwitch.Withdrawal withdrawal = opening.withdrawal();
-        if (withdrawal == null && !opening.isUnreleasedTrip()) {
-            return null;
-        }
-        String name = state.getModel().describePoint(device);
-        return withdrawal != null
-                ? describeWithdrawal(name, withdrawal)
-                : "The " + name + " has tripped, and nobody has released it.";
+        return opening == null || !opening.isUnreleasedTrip()
+                ? null
+                : "The %s %s, and nobody has released it."
+                        .formatted(state.getModel().describePoint(device), describeTrip(opening));
     }
 
-    static String describeWithdrawal(String deviceName, OpenSwitch.Withdrawal withdrawal) {
+    /** Returns a predicate for a sentence about the breaker of {@code trip}. */
+    public static String describeTrip(OpenSwitch trip) {
+        return trip.commandInDoubt() == null
+                ? "has tripped"
+                : "opened " + trip.commandInDoubt().describeCircumstance();
+    }
+
+    public static String describeWithdrawal(String deviceName, OpenSwitch.Withdrawal withdrawal) {
         return "The release of %s was withdrawn by %s (%s)."
                 .formatted(deviceName, withdrawal.user(), withdrawal.justification());
     }
@@ -215,7 +220,11 @@ public final class OrderRules {
     static OrderStep.Interruption describeDeparture(OrderContext state, Movement movement) {
         String name = state.getModel().describePoint(findSwitch(state, movement.device()));
         String message = isTrip(state, movement)
-                ? "The " + name + " tripped."
+                ? "The " + name
+                        + (movement.commandInDoubt() == null
+                                ? " tripped."
+                                : " opened " + movement.commandInDoubt().describeCircumstance()
+                                        + ", and may have tripped.")
                 : "The %s was %s again %s."
                         .formatted(
                                 name,

@@ -34,6 +34,9 @@ public final class OrderTable {
     /** The first format level at which every trip that concerns an order stops it, and a withdrawal has a version. */
     public static final int CIRCUIT_TRIP_LEVEL = 4;
 
+    /** The first format level at which a late sensor or any repeated trip stops an order, and no opening ends a withdrawal. */
+    public static final int LATE_EVIDENCE_LEVEL = 5;
+
     private static final int MAX_ENDED_ORDER_COUNT = 1_000;
 
     private OrderedPMap<String, SwitchingOrder> activeOrders = OrderedPMap.empty();
@@ -52,6 +55,7 @@ public final class OrderTable {
     private PMap<String, OrderUsage> usageByAuthor = HashTreePMap.empty();
     private OrderUsage totalUsage = OrderUsage.NONE;
     private PMap<String, SwitchMark> marks = HashTreePMap.empty();
+    private int withdrawalCount;
 
     /** Restores the results of {@link #getOrders} and {@link #getMarks}. */
     public OrderTable(List<SwitchingOrder> orders, List<SwitchMark> marks, int formatLevel) {
@@ -76,6 +80,7 @@ public final class OrderTable {
         usageByAuthor = other.usageByAuthor;
         totalUsage = other.totalUsage;
         marks = other.marks;
+        withdrawalCount = other.withdrawalCount;
     }
 
     /** Returns the active orders by age, then the ended ones. */
@@ -105,6 +110,10 @@ public final class OrderTable {
 
     public OrderUsage getTotalUsage() {
         return totalUsage;
+    }
+
+    public boolean hasWithdrawals() {
+        return withdrawalCount > 0;
     }
 
     public SwitchMark getMark(String device) {
@@ -143,6 +152,8 @@ public final class OrderTable {
     }
 
     void storeMark(SwitchMark mark) {
+        withdrawalCount +=
+                (mark.withdrawal() == null ? 0 : 1) - (getMark(mark.device()).withdrawal() == null ? 0 : 1);
         marks = mark.withdrawal() == null && mark.approvedMove() == null
                 ? marks.minus(mark.device())
                 : marks.plus(mark.device(), mark);

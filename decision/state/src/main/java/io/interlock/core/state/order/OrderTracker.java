@@ -5,6 +5,7 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
@@ -15,6 +16,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.PermitTable;
+import io.interlock.core.state.table.ReportedChange;
 import io.interlock.core.state.table.Transaction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** Applies what one entry has done to the orders that it concerns, which it finds by device. It visits no other order. */
 public final class OrderTracker {
     private static final int MAX_STORED_JUSTIFICATION_LENGTH = 100;
+
+    /** Twice the time of a large general interrogation at 9.6 kbit/s, behind which the report of a voltage can wait. */
+    private static final long MAX_SENSOR_DELAY_MS = 15_000;
 
     /** Each event lists the remaining prerequisites, so one for each of n prerequisites would archive O(n^2) ids. */
     private static final int MAX_PREREQUISITES_PER_EVENT = 10;
@@ -135,8 +140,10 @@ public final class OrderTracker {
 
     private void applyMovement(Movement movement) {
         SwitchMark mark = table.getMark(movement.device());
-        // An auto-reclose or a trip is no evidence that the cause of a withdrawal has ended.
-        if (mark.withdrawal() != null && (movement.user() != null || endsPossibleTrip(movement, mark.withdrawal()))) {
+        // An auto-reclose, a trip or an opening is no evidence that the cause of a withdrawal has ended.
+        boolean isDeliberate = movement.user() != null
+                && (movement.action() == Action.CLOSE || transaction.getFormatLevel() < OrderTable.LATE_EVIDENCE_LEVEL);
+        if (mark.withdrawal() != null && (isDeliberate || endsPossibleTrip(movement, mark.withdrawal()))) {
             table.storeMark(mark.withWithdrawal(null, 0));
         }
         table.getStepIndices(movement.device())
@@ -155,21 +162,48 @@ public final class OrderTracker {
         List<Movement> trips = transaction.getMovements().stream()
                 .filter(movement -> OrderRules.isTrip(state, movement))
                 .toList();
+        IntList deadSensors = transaction.getFormatLevel() >= OrderTable.LATE_EVIDENCE_LEVEL
+                ? IntArrayList.toList(transaction.getReportedChanges().stream()
+                        .filter(change -> change.current() == Reading.DEAD)
+                        .mapToInt(ReportedChange::point))
+                : IntList.of();
         // The search spans all stale stations, so it runs only if its result can interrupt a step.
-        if (trips.isEmpty()
+        if ((trips.isEmpty() && deadSensors.isEmpty())
                 || (!table.hasAttemptedClose()
                         && progressById.values().stream().noneMatch(OrderProgress::hasUnstoredAttemptedClose))) {
             return;
         }
+        TripSearch search = new TripSearch(state.getTopology(), node -> false);
+        interruptCloses(search, trips);
+        // A sensor that reports after a trip can show that the sources which the trip has left are dead.
+        interruptCloses(
+                search,
+                search.findTripsBesideSensors(deadSensors, this::hasRecentTrip)
+                        .intStream()
+                        .mapToObj(breaker -> Objects.requireNonNull(state.findLastMovement(breaker)))
+                        .toList());
+    }
+
+    /** Returns whether the last movement of {@code device} is a trip in an earlier entry that a sensor's report can still follow. */
+    private boolean hasRecentTrip(int device) {
+        Movement movement = state.findLastMovement(device);
+        return movement != null
+                && movement.networkVersion() < transaction.getVersion()
+                && transaction.getLogTimeMs() - movement.logTimeMs() <= MAX_SENSOR_DELAY_MS
+                && OrderRules.isTrip(state, movement);
+    }
+
+    private void interruptCloses(TripSearch search, List<Movement> trips) {
         IntList breakers =
                 IntArrayList.toList(trips.stream().mapToInt(trip -> OrderRules.findSwitch(state, trip.device())));
-        List<BitSet> switchesByTrip = new CircuitSearch(state.getTopology()).findDisconnectedSwitches(breakers);
+        List<BitSet> switchesByTrip = search.findDisconnectedSwitches(breakers);
         for (int index = 0; index < trips.size(); index++) {
             Movement trip = trips.get(index);
+            boolean isLate = trip.networkVersion() < transaction.getVersion();
             switchesByTrip.get(index).stream()
                     .mapToObj(state.getModel().getPoints()::getId)
                     .forEach(device -> table.getStepIndices(device)
-                            .forEach((id, indices) -> getProgress(id).applyUpstreamTrip(trip, indices)));
+                            .forEach((id, indices) -> getProgress(id).applyUpstreamTrip(trip, isLate, indices)));
         }
     }
 
@@ -214,7 +248,7 @@ public final class OrderTracker {
         return progressById.computeIfAbsent(
                 id,
                 absent -> new OrderProgress(
-                        state, table.getActiveOrder(id), isAtCircuitTripLevel(), transaction.getWallTimeMs()));
+                        state, table.getActiveOrder(id), transaction.getFormatLevel(), transaction.getWallTimeMs()));
     }
 
     private void finishOrders() {

@@ -180,6 +180,9 @@ final class MovementTracker {
         Movement.Cause cause = addresses.trackArrival(
                 device, action, permit != null, mayBeOutdated, getEarliestDepartureMs(change, history));
         boolean keepsOmittedTimes = transaction.getFormatLevel() >= MovementLimits.OMITTED_TIMES_LEVEL;
+        Permit possible = isPossibleTrip(model.getSwitchKind(device), action, cause) ? change.possiblePermit() : null;
+        Movement.CommandInDoubt doubt =
+                possible == null ? null : new Movement.CommandInDoubt(possible.id(), possible.holder());
         Movement movement = new Movement(
                 history.point(),
                 model.getSwitch(device).station(),
@@ -192,14 +195,19 @@ final class MovementTracker {
                 logTimeMs,
                 history.omittedCount(),
                 isFoundAfterRestore,
-                keepsOmittedTimes ? history.listUnarchivedWallTimesMs() : List.of());
+                keepsOmittedTimes ? history.listUnarchivedWallTimesMs() : List.of(),
+                doubt);
         transaction.addMovement(movement);
         trackAutoReclose(device, movement);
         boolean isTrip = !isFoundAfterRestore && isPossibleTrip(model.getSwitchKind(device), action, cause);
         boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {
             boolean isChattering = !isWithinLimits || history.omittedCount() > 0;
-            raiseTripAlarm(AlarmCode.TRIP, device, isChattering, "opened without a command");
+            raiseTripAlarm(
+                    AlarmCode.TRIP,
+                    device,
+                    isChattering,
+                    "opened " + (doubt == null ? "without a command" : doubt.describeCircumstance()));
             if (logTimeMs < history.repeatedTripUntilMs()) {
                 raiseTripAlarm(
                         AlarmCode.REPEATED_TRIP,

@@ -43,7 +43,8 @@ public final class OpenSwitches {
                     null,
                     null,
                     history.releasedBy(),
-                    withdrawal);
+                    withdrawal,
+                    null);
         }
         OpenSwitch.Cause tripCause =
                 movement.foundAfterRestore() ? OpenSwitch.Cause.UNRECORDED : OpenSwitch.Cause.TRIPPED;
@@ -54,7 +55,8 @@ public final class OpenSwitches {
                 movement.user(),
                 movement.wallTimeMs(),
                 history.releasedBy(),
-                withdrawal);
+                withdrawal,
+                movement.commandInDoubt());
     }
 
     /** Unlike {@link #findOpenSwitch}, it also holds for a switch that has not been reported since a model update. */

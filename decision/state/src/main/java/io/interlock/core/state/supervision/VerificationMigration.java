@@ -8,6 +8,9 @@ import java.util.function.Predicate;
 
 /** Applies a model update to the verifications of addresses. */
 final class VerificationMigration {
+    /** From this format level on, the points of an empty bay need a new verification once it has equipment. */
+    private static final int EMPTY_BAY_LEVEL = 5;
+
     private VerificationMigration() {}
 
     /** Ends the verification of each id that may name other equipment in {@code next}, since its row still drives the previous one. */
@@ -19,7 +22,10 @@ final class VerificationMigration {
         Predicate<String> isMoved = id -> {
             int point = next.grid().getModel().getPoints().findIndex(id);
             int previousPoint = point == IdIndex.ABSENT ? IdIndex.ABSENT : migration.getPreviousPoint(point);
-            return previousPoint == IdIndex.ABSENT || !migration.isSameEquipment(previousPoint);
+            return previousPoint == IdIndex.ABSENT
+                    || !migration.isSameEquipment(previousPoint)
+                    || (transaction.getFormatLevel() >= EMPTY_BAY_LEVEL
+                            && migration.getGainedEquipment().containsKey(previousPoint));
         };
         for (AddressEvidence evidence : supervision.evidence.values()) {
             String station = evidence.station();

@@ -5,6 +5,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.table.EquipmentIndex.Equipment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -30,6 +31,7 @@ public final class ModelMigration {
     private final BitSet sectionsWithOtherBranches = new BitSet();
     private final int[] unmovedPoints;
     private final Int2ObjectMap<Equipment> lostEquipmentByPoint = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Equipment> gainedEquipmentByPoint = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Equipment> lostEquipmentBySection = new Int2ObjectOpenHashMap<>();
     private final int[] previousStations;
     private final IntList newPoints;
@@ -91,6 +93,11 @@ public final class ModelMigration {
                         unmovedPoints[point] = IdIndex.ABSENT;
                         lostEquipmentByPoint.put(point, lost);
                     }
+                    Equipment gained =
+                            unmovedPoints[point] == IdIndex.ABSENT ? null : locations.findGainedEquipment(point);
+                    if (gained != null) {
+                        gainedEquipmentByPoint.put(point, gained);
+                    }
                 });
     }
 
@@ -107,6 +114,14 @@ public final class ModelMigration {
     /** Returns equipment from which the update moves the point away, or null. */
     public @Nullable Equipment findLostEquipment(int previousPoint) {
         return lostEquipmentByPoint.get(previousPoint);
+    }
+
+    /**
+     * Returns, for each point of a bay that was empty, equipment that the next model has at its end. The update has either
+     * connected that bay, or given its ids to another one.
+     */
+    public Int2ObjectMap<Equipment> getGainedEquipment() {
+        return Int2ObjectMaps.unmodifiable(gainedEquipmentByPoint);
     }
 
     /** Returns equipment from which the update moves the section away, together with all its switches, or null. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * movement, and only while it can act.
  */
 final class MovementAttributor {
+    private static final int POSSIBLE_PERMIT_LEVEL = 5;
+
     private final NetworkTables tables;
     private final GridModel model;
     private final Transaction transaction;
@@ -40,6 +42,18 @@ final class MovementAttributor {
             Permit permit = consumeAttribution(change, report);
             if (permit != null) {
                 changes.set(nextChangeIndex, change.withPermit(permit));
+            } else if (transaction.getFormatLevel() >= POSSIBLE_PERMIT_LEVEL) {
+                markPossiblePermit(changes, nextChangeIndex);
+            }
+        }
+    }
+
+    private void markPossiblePermit(List<ReportedChange> changes, int index) {
+        ReportedChange change = changes.get(index);
+        for (TrackedPermit tracked : tables.permits().getPermitsInField(change.point())) {
+            if (change.current() == tracked.getTargetReading()
+                    && tracked.getProgress().attribution() != Attribution.EXHAUSTED) {
+                changes.set(index, change.withPossiblePermit(tracked.getPermit()));
             }
         }
     }

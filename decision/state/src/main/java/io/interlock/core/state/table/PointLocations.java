@@ -6,11 +6,13 @@ import io.interlock.core.state.table.EquipmentIndex.Equipment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIntPair;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +70,43 @@ final class PointLocations {
     @Nullable
     Equipment findLostEquipment(int point) {
         Equipment lost = findLostNeighbor(point, terminal -> true);
+        return lost != null ? lost : findInBay(point, member -> findLostNeighbor(member, Terminal::isFeederEnd));
+    }
+
+    /** Returns the equipment at the end of the bay of {@code point} if that bay was empty, or null. It prefers what the previous model has. */
+    @Nullable
+    Equipment findGainedEquipment(int point) {
+        return findInBay(point, member -> {
+            int nextMember = findNextPoint(member);
+            if (countEmptyEnds(nextEquipment, nextMember) >= countEmptyEnds(equipment, member)) {
+                return null;
+            }
+            Set<Equipment> gained = nextEquipment.listEquipment(nextEquipment.listTerminalSections(nextMember));
+            gained.removeAll(equipment.listEquipment(equipment.listTerminalSections(member)));
+            return gained.stream()
+                    .max(Comparator.comparing(equipment::contains))
+                    .orElse(null);
+        });
+    }
+
+    /** Counts the terminals of {@code device} that have nothing else, apart from earthing switches and sensors. */
+    private static long countEmptyEnds(EquipmentIndex index, int device) {
+        return index.listTerminalSections(device)
+                .intStream()
+                .filter(section -> index.streamSeriesSwitches(section).count() == 1
+                        && index.listEquipment(IntList.of(section)).stream()
+                                .allMatch(attached -> attached.type() == EquipmentIndex.Type.SWITCH))
+                .count();
+    }
+
+    /** Returns the first result of {@code findEquipment} for a switch in the bay of {@code point} that the next model has too. */
+    private @Nullable Equipment findInBay(int point, IntFunction<@Nullable Equipment> findEquipment) {
+        Equipment found = null;
         IntList bay = IntArrayList.of(point);
-        for (int index = 0; lost == null && index < Math.min(bay.size(), MAX_BAY_SWITCHES); index++) {
+        for (int index = 0; found == null && index < Math.min(bay.size(), MAX_BAY_SWITCHES); index++) {
             int member = bay.getInt(index);
             if (findNextPoint(member) != IdIndex.ABSENT) {
-                lost = findLostNeighbor(member, Terminal::isFeederEnd);
+                found = findEquipment.apply(member);
             }
             for (Terminal terminal : listTerminals(member)) {
                 terminal.baySwitches()
@@ -81,7 +115,7 @@ final class PointLocations {
                         .forEach(bay::add);
             }
         }
-        return lost;
+        return found;
     }
 
     /** The order of a switch's nodes has no meaning, so either assignment of the terminals may match. */

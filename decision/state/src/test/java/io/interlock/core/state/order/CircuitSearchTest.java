@@ -4,53 +4,70 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.topology.TopologyState;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** G - n0 -(B0)- n1 -(B1)- n2 ..., and at each node a feeder: ni -(Fi)- bayi -[Di]- loadi, with the sensor Vi at ni. */
+/** n0 -[B0]- n1 -[B1]- n2 ..., and at n0: -(X)- bay === L === far -(R)- load, where R is restricted. */
 class CircuitSearchTest {
-    private static final int FEEDER_COUNT = 400;
+    enum Grid {
+        /** Each tenth node has a source. */
+        LIVE_WITHOUT_SENSORS,
+        /** As before, with one live sensor at the last node. */
+        LIVE_WITH_DISTANT_SENSOR,
+        DEAD
+    }
 
     @ParameterizedTest
-    @EnumSource(names = {"CLOSED", "STALE"})
-    void visitsEachNodeAtMostTwiceForAllTripsOfAnEntry(Reading couplerReading) {
-        TestNetworkBuilder builder = new TestNetworkBuilder().addSource("G", "n0");
-        for (int index = 0; index < FEEDER_COUNT; index++) {
-            builder.addBreaker("B" + index, "n" + index, "n" + (index + 1), Position.CLOSED)
-                    .addSensor("V" + index, "n" + index)
-                    .addBreaker("F" + index, "n" + index, "bay" + index, Position.CLOSED)
-                    .addDisconnector("D" + index, "bay" + index, "load" + index, Position.CLOSED);
+    @EnumSource(names = {"LIVE_WITHOUT_SENSORS", "LIVE_WITH_DISTANT_SENSOR"})
+    void findsTheFarEndWithoutVisitingTheLiveGrid(Grid grid) {
+        assertThat(countVisits(grid, 20_000, "R", "R"))
+                .isEqualTo(countVisits(grid, 2_000, "R", "R"))
+                .isLessThan(1_000);
+    }
+
+    @Test
+    void visitsNoLargeDeadIslandThatASmallDeadSideCannotEnergize() {
+        assertThat(countVisits(Grid.DEAD, 20_000, "B5"))
+                .isEqualTo(countVisits(Grid.DEAD, 2_000, "B5"))
+                .isLessThan(1_000);
+    }
+
+    private static long countVisits(Grid grid, int nodeCount, String restrictedId, String... expectedEnds) {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addBreaker("X", "n0", "bay", Position.OPEN)
+                .addLine("L", "bay", "far")
+                .addBreaker("R", "far", "load", Position.OPEN)
+                .addLoad("D", "load");
+        for (int index = 0; index < nodeCount; index++) {
+            builder.addBreaker("B" + index, "n" + index, "n" + (index + 1), Position.CLOSED);
+            if (grid != Grid.DEAD && index % 10 == 9) {
+                builder.addSource("G" + index, "n" + index);
+            }
         }
-        GridModel model = GridModel.compile(builder.buildDefinition());
-        IdIndex points = model.getPoints();
+        if (grid == Grid.LIVE_WITH_DISTANT_SENSOR) {
+            builder.addSensor("V", "n" + nodeCount);
+        }
+        GridModel model = builder.buildModel();
         TopologyState topology = new TopologyState(model);
-        for (int index = 0; index < FEEDER_COUNT; index++) {
-            topology.setReading(points.requireIndex("B" + index), couplerReading);
-            topology.setReading(points.requireIndex("V" + index), Reading.LIVE);
-            topology.setReading(points.requireIndex("F" + index), Reading.OPEN);
-            topology.setReading(points.requireIndex("D" + index), Reading.CLOSED);
+        for (int point = 0; point < model.getPoints().size(); point++) {
+            topology.setReading(
+                    point,
+                    model.isSwitch(point)
+                            ? Reading.valueOf(
+                                    model.getSwitch(point).normalPosition().name())
+                            : Reading.LIVE);
         }
-        IntList breakers =
-                IntArrayList.toList(IntStream.range(0, FEEDER_COUNT).map(index -> points.requireIndex("F" + index)));
-        AtomicInteger visitCount = new AtomicInteger();
-        CircuitSearch search = new CircuitSearch(topology, node -> visitCount.incrementAndGet() < 0);
+        CircuitSearch search = new CircuitSearch(topology);
+        int restricted = model.getPoints().requireIndex(restrictedId);
 
-        List<List<String>> switchesByBreaker = search.findDisconnectedSwitches(breakers).stream()
-                .map(switches -> switches.stream().mapToObj(points::getId).toList())
-                .toList();
-
-        assertThat(switchesByBreaker.get(7))
-                .containsExactlyInAnyOrderElementsOf(
-                        couplerReading == Reading.CLOSED ? List.of("D7") : List.of("B6", "B7", "D7"));
-        assertThat(visitCount.get()).isLessThanOrEqualTo(2 * model.getNodes().size());
+        assertThat(search.findRestrictedEnds(model.getPoints().requireIndex("X"), device -> device == restricted)
+                        .intStream()
+                        .mapToObj(model.getPoints()::getId))
+                .containsExactly(expectedEnds);
+        return search.getVisitCount();
     }
 }
