@@ -19,3 +19,9 @@ decides in parallel can still be logged just after its deadline; it has no effec
 it was documented for 4.0.0. Only the console also repeats a request with its old deadline, to learn the outcome without causing one.
 
 No alternative was built.
+
+**What the second reading found.** The server's argument held, but the first version had three faults in what clients conclude:
+
+- The console settled with the last attempt's deadline. Deadlines can fall between attempts, so a 410 for that one did not cover an earlier attempt. It now uses the latest of all.
+- Clients kept the highest incarnation, so one replica with foreign data would have failed every request. A replica without a quorum now states no time.
+- A replica of 4.0.0 forwards a request without its deadline. Below format level 5, the answer is therefore 503 and never 410.

@@ -1,6 +1,6 @@
 // Calls the HTTP API as the signed-in user, and repeats a call on the next replica if the current one fails.
 
-import { formatDeadline, recordLogTime } from "./log-clock.js";
+import { createDeadlineHeaders, findDeadline, findLatestDeadline, recordLogTime } from "./log-clock.js";
 
 const ATTEMPT_TIMEOUT_MS = 3000;
 const RETRY_PERIOD_MS = 10_000;
@@ -178,7 +178,7 @@ function acquireRequestId(content) {
  */
 export async function submitRequest(method, path, body = {}, isObsolete = () => false) {
   const { requestId, isRetry } = acquireRequestId(JSON.stringify([user?.name, method, path, body]));
-  const reply = await sendLoggedRequest(method, path, body, requestId);
+  const reply = await sendLoggedRequest(method, path, body, requestId, isRetry);
   return isRetry && reply.replayed && (await isObsolete(reply)) ? submitRequest(method, path, body) : reply;
 }
 
@@ -188,14 +188,16 @@ export function isOutcomeUnknown(error) {
 }
 
 /**
- * Repeats a request with its past deadline, so that it can no longer take effect, until a replica knows its outcome. Returns
+ * Repeats a request with its last deadline, so that it can no longer be decided, until a replica knows its outcome. Returns
  * `{ reply }`, in which `reply` is null if it had no effect. Returns null if the outcome stays unknown, or the user repeats it.
  */
 async function settleRequest(requestId, submission) {
-  const { path, request, token } = submission;
+  const { path, token } = submission;
+  const deadline = findLatestDeadline(submission.deadlines);
+  const request = { ...submission.request, headers: createDeadlineHeaders(deadline) };
   const endTimeMs = performance.now() + UNRESOLVED_REQUEST_LIFETIME_MS;
   const isCurrent = () => submissionsByRequestId.get(requestId) === submission && token === getToken();
-  while (request.headers && isCurrent() && performance.now() < endTimeMs) {
+  while (deadline && isCurrent() && performance.now() < endTimeMs) {
     const baseUrl = getBaseUrl();
     const { status, reply } = await attemptCall(baseUrl + path, request, { token });
     if (isCurrent() && (status < 300 || status === 410)) {
@@ -218,15 +220,16 @@ function forgetRequest(requestId) {
   }
 }
 
-/** No attempt takes effect after the retry period. If the outcome is unknown, the error has a function `settleOutcome`. */
-async function sendLoggedRequest(method, path, body, requestId) {
+/** No attempt is decided after the retry period. If the outcome is unknown, the error has a function `settleOutcome`. */
+async function sendLoggedRequest(method, path, body, requestId, isRetry) {
   const endTimeMs = performance.now() + RETRY_PERIOD_MS;
   const request = { method, body: JSON.stringify({ requestId, ...body }) };
-  const submission = { path, request, token: getToken() };
+  // The deadlines of the attempts before a reload are unknown.
+  const deadlines = submissionsByRequestId.get(requestId)?.deadlines ?? (isRetry ? [null] : []);
+  const submission = { path, request, deadlines, token: getToken() };
   const createHeaders = () => {
-    const deadline = formatDeadline(endTimeMs);
-    request.headers = deadline ? { "interlock-deadline": deadline } : undefined;
-    return request.headers;
+    deadlines.push(findDeadline(endTimeMs));
+    return createDeadlineHeaders(deadlines.at(-1));
   };
   submissionsByRequestId.set(requestId, submission);
   let isResolved = true;

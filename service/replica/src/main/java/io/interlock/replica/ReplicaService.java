@@ -79,7 +79,7 @@ public interface ReplicaService {
 
     ReplicaStatus getStatus();
 
-    /** Returns the time of the newest committed entry that this replica knows. */
+    /** Returns the time of the newest committed entry that this replica knows, or UNKNOWN without a quorum. */
     LogTime getCommittedLogTime();
 
     RequestTracer getTracer();

@@ -125,6 +125,15 @@ class RequestCredentialTest {
                 .hasMessageContaining("incarnation");
     }
 
+    @Test
+    void statesNoTimeWithoutAQuorum() {
+        group.getFollowers().getLast().cutPower();
+        group.getLeader().cutPower();
+        world.runFor(SECONDS.toNanos(3));
+
+        assertThat(follower.getCommittedLogTime()).isEqualTo(LogTime.UNKNOWN);
+    }
+
     private RequestCredential createDeadline(long intervalMs) {
         LogTime now = follower.getCommittedLogTime();
         return CREDENTIAL.withDeadline(new LogTime(now.incarnation(), now.timeMs() + intervalMs));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param caCertificatePem the PEM certificate to trust for HTTPS; the JVM's trust store if null
  * @param retryDelayMs the time without a response after which a request is also sent to another replica
  * @param timeoutMs the time after which a request fails with status 503, retries included; long-running calls get 2 minutes more.
- *     Any other logged request has no effect once this time, or at least 2 s, has passed
+ *     No leader decides any other logged request once this time, or at least 3 s, has passed
  */
 public record ClientSettings(List<String> urls, @Nullable String caCertificatePem, long retryDelayMs, long timeoutMs) {
     public static final long DEFAULT_RETRY_DELAY_MS = 50;

@@ -15,8 +15,9 @@ final class DeadlineClock {
 
     void recordTime(LogTime time, long nowNs) {
         if (latest == null
-                || time.incarnation() > latest.incarnation()
-                || (time.incarnation() == latest.incarnation() && time.timeMs() > latest.timeMs())) {
+                || (time.incarnation() == latest.incarnation()
+                        ? time.timeMs() > latest.timeMs()
+                        : !time.equals(LogTime.UNKNOWN))) {
             latest = time;
             receivedNs = nowNs;
         }

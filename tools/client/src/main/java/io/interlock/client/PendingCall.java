@@ -27,8 +27,8 @@ final class PendingCall<T> {
     private static final long MAX_RETRY_DELAY_MS = 500;
     private static final int MAX_SHED_ATTEMPTS = 5;
 
-    /** The known log time of an idle cluster is up to a second old, which shortens a deadline by as much. */
-    private static final long MIN_DEADLINE_MS = 2_000;
+    /** The known log time of an idle cluster is up to a second old, and a leader searches less for a request with under 2 s left. */
+    private static final long MIN_DEADLINE_MS = 3_000;
 
     private static final long MAX_DEADLINE_MS = TimeUnit.DAYS.toMillis(365);
 

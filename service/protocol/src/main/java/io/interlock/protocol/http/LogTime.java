@@ -6,6 +6,9 @@ import java.util.regex.Pattern;
 
 /** An instant on the clock of the log. A restore sets that clock back, so only instants of one incarnation are comparable. */
 public record LogTime(long incarnation, long timeMs) {
+    /** Stands for the time of a replica without a quorum, whose data may belong to another cluster. */
+    public static final LogTime UNKNOWN = new LogTime(0, 0);
+
     private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18}):([0-9]{1,18})");
 
     /** Parses the {@code value} of the header {@code headerName}, or throws {@link InvalidInputException}. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * and log time never decreases along the log. A committed state beyond the deadline therefore has its receipt, if it ever gets one.
  */
 final class DeadlineCheck {
+    /** From this level, every replica passes a deadline on. */
+    private static final int FORMAT_LEVEL = 5;
+
     private DeadlineCheck() {}
 
     /** Returns the error that answers {@code submission}, or null if it may go to the leader. Runs on the state thread. */
@@ -27,10 +30,14 @@ final class DeadlineCheck {
         if (key != null && committed.getRecords().findReceipt(key) != null) {
             return null;
         }
-        return isSameIncarnation
+        if (!isSameIncarnation) {
+            return ServiceException.createUnavailable(
+                    "The deadline names incarnation %d, but this replica has %d, so the outcome of an earlier attempt is unknown"
+                            .formatted(deadline.incarnation(), applied.incarnation()));
+        }
+        return applied.formatLevel() >= FORMAT_LEVEL
                 ? new DeadlineExpiredException(applied.logTimeMs() - deadline.timeMs())
                 : ServiceException.createUnavailable(
-                        "The deadline names incarnation %d, but this replica has %d. After a restore, the outcome of an earlier attempt is unknown"
-                                .formatted(deadline.incarnation(), applied.incarnation()));
+                        "The deadline has passed, but a replica of 4.0.0 may have ignored it; the outcome is unknown");
     }
 }

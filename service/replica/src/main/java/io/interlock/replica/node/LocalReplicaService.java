@@ -168,7 +168,9 @@ final class LocalReplicaService implements ReplicaService {
     @Override
     public LogTime getCommittedLogTime() {
         StateSummary summary = context.committed().getSummary();
-        return new LogTime(summary.incarnation(), summary.logTimeMs());
+        return !statusTracker.hasRecentState()
+                ? LogTime.UNKNOWN
+                : new LogTime(summary.incarnation(), summary.logTimeMs());
     }
 
     @Override
