@@ -13,13 +13,15 @@ import java.util.TreeMap;
  * @param seedAddresses {@code host:port} by replica id, used until the replicated addresses are known
  * @param leaderTimeoutMs how long a follower waits for a silent leader; heartbeats and elections scale with it
  * @param snapshotIntervalEntries the number of entries between snapshots
+ * @param replacesHost whether an administrator has declared that this empty replica replaces the lost host of its id
  */
 public record ReplicationSettings(
         String replicaId,
         String listenAddress,
         Map<String, String> seedAddresses,
         int leaderTimeoutMs,
-        int snapshotIntervalEntries) {
+        int snapshotIntervalEntries,
+        boolean replacesHost) {
     public static final int DEFAULT_LEADER_TIMEOUT_MS = 50;
     public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 50_000;
 
@@ -34,7 +36,22 @@ public record ReplicationSettings(
     /** Returns the default settings. */
     public static ReplicationSettings of(String replicaId, String listenAddress, Map<String, String> seedAddresses) {
         return new ReplicationSettings(
-                replicaId, listenAddress, seedAddresses, DEFAULT_LEADER_TIMEOUT_MS, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+                replicaId,
+                listenAddress,
+                seedAddresses,
+                DEFAULT_LEADER_TIMEOUT_MS,
+                DEFAULT_SNAPSHOT_INTERVAL_ENTRIES,
+                false);
+    }
+
+    public ReplicationSettings withHostReplacement() {
+        return new ReplicationSettings(
+                replicaId, listenAddress, seedAddresses, leaderTimeoutMs, snapshotIntervalEntries, true);
+    }
+
+    /** Returns this replica's entry in {@code seedAddresses}, or an empty text. */
+    public String getOwnAddress() {
+        return seedAddresses.getOrDefault(replicaId, "");
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code replicaId} and {@code address} can name a member. */

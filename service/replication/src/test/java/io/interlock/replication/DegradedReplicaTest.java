@@ -288,7 +288,7 @@ class DegradedReplicaTest {
 
         recoverWithEmptyOldHost(oldImage);
 
-        KnownBugs.expectFailure("replication-143", cluster::assertNoLeaderLacksCommits);
+        cluster.assertNoLeaderLacksCommits();
     }
 
     @Test
@@ -306,16 +306,31 @@ class DegradedReplicaTest {
         assertThat(members).extracting(ReplicationStatus.Member::address).contains("r3:7001");
     }
 
-    @Test
-    void recoversWithANewHostThatIsNotRegisteredYet() {
+    /** It may be a replaced host, so only an administrator can tell. */
+    @ParameterizedTest
+    @ValueSource(strings = {"r3:7000", "r3:7001"})
+    void recoversWithAnUnregisteredHostOnlyIfItIsDeclaredAsTheReplacement(String configuredAddress) {
         cluster.crashAll();
-        cluster.getDisk("r3").replaceFiles(Map.of());
         List.of("r1", "r2").forEach(cluster::startReplica);
-        cluster.startReplica("r3", "r3:7001");
-        cluster.runForMs(10_000);
+        SimulatedLogMember undeclared = startHost("r3:7001", configuredAddress, new SimulatedStorage(1));
+        cluster.assertNoProgress();
+        assertThat(cluster.replicas.get("r1").log.getStatus().detail()).contains("[r3]", "recover --replace-host");
+        undeclared.process.kill();
 
-        KnownBugs.expectFailure(
-                "replication-113", () -> assertThat(cluster.findLeader()).isPresent());
+        cluster.waitUntil(startReplacement("r3:7001", configuredAddress, new SimulatedStorage(1))::isClean);
+    }
+
+    @Test
+    void waitsForAMemberThatHasMovedWithoutARegistration() {
+        cluster.crashReplica("r3");
+        cluster.waitUntil(cluster.startReplica("r3", "r3:7001")::isClean);
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        cluster.crashReplica("r2");
+        cluster.runForMs(100);
+
+        recoverWithEmptyOldHost(oldImage);
+
+        cluster.assertNoLeaderLacksCommits();
     }
 
     /** The corrected {@code peers} entry of the successor takes effect only at its next start. */
@@ -325,7 +340,7 @@ class DegradedReplicaTest {
         cluster.crashAll();
         List.of("r1", "r2").forEach(cluster::startReplica);
         cluster.getDisk("r3").replaceFiles(Map.of());
-        SimulatedLogMember successor = startHost("r3:7001", "r3:7000", cluster.getDisk("r3"));
+        SimulatedLogMember successor = startReplacement("r3:7001", "r3:7000", cluster.getDisk("r3"));
         cluster.waitUntil(successor::isClean);
         cluster.awaitSuccess(cluster.getLeader().log.addMember("r3", "r3:7001"));
         if (reconnectedIds.equals("r3")) {
@@ -366,9 +381,7 @@ class DegradedReplicaTest {
         cluster.crashReplica("r3");
         cluster.runForMs(2_000);
 
-        KnownBugs.expectFailure(
-                "replication-141",
-                () -> assertThat(oldHost.log.getStatus().lastIndex()).isZero());
+        assertThat(oldHost.log.getStatus().lastIndex()).isZero();
     }
 
     /** Only r3 has the last commits, so r1 and r2 must wait for it. */
@@ -386,7 +399,7 @@ class DegradedReplicaTest {
         List.of("r1", "r2").forEach(cluster::startReplica);
         cluster.runForMs(5_000);
 
-        KnownBugs.expectFailure("replication-141", cluster::assertNoLeaderLacksCommits);
+        cluster.assertNoLeaderLacksCommits();
     }
 
     @Test
@@ -452,7 +465,7 @@ class DegradedReplicaTest {
         cluster.crashAll();
         List.of("r1", "r2").forEach(cluster::startReplica);
 
-        cluster.waitUntil(startHost("r3:7002", "r3:7001", new SimulatedStorage(1))::isClean);
+        cluster.waitUntil(startReplacement("r3:7002", "r3:7001", new SimulatedStorage(1))::isClean);
     }
 
     @Test
@@ -567,9 +580,18 @@ class DegradedReplicaTest {
 
     /** Starts a process of r3 whose own {@code peers} entry is {@code configuredAddress}. */
     private SimulatedLogMember startHost(String listenAddress, String configuredAddress, SimulatedStorage disk) {
+        return new SimulatedLogMember(cluster, createSettings(listenAddress, configuredAddress), disk);
+    }
+
+    private SimulatedLogMember startReplacement(String listenAddress, String configuredAddress, SimulatedStorage disk) {
+        return new SimulatedLogMember(
+                cluster, createSettings(listenAddress, configuredAddress).withHostReplacement(), disk);
+    }
+
+    private ReplicationSettings createSettings(String listenAddress, String configuredAddress) {
         Map<String, String> seeds = new TreeMap<>(cluster.seedAddresses);
         seeds.put("r3", configuredAddress);
-        return new SimulatedLogMember(cluster, ReplicationSettings.of("r3", listenAddress, seeds), disk);
+        return ReplicationSettings.of("r3", listenAddress, seeds);
     }
 
     private SimulatedLogMember startOldHost(String id, SimulatedStorage disk) {

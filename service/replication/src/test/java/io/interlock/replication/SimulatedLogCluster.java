@@ -75,7 +75,7 @@ final class SimulatedLogCluster {
     SimulatedLogMember startReplica(String id, String address) {
         Map<String, String> seeds = new TreeMap<>(seedAddresses);
         seeds.put(id, address);
-        var settings = new ReplicationSettings(id, address, seeds, leaderTimeoutMs, snapshotIntervalEntries);
+        var settings = new ReplicationSettings(id, address, seeds, leaderTimeoutMs, snapshotIntervalEntries, false);
         SimulatedLogMember replica = new SimulatedLogMember(this, settings, getDisk(id));
         replicas.put(id, replica);
         replica.process.schedulePeriodically(5 * MILLISECOND_NS, () -> {

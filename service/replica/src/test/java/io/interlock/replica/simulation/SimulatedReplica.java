@@ -140,7 +140,8 @@ public final class SimulatedReplica {
                         formatPeerAddress(id),
                         peerAddresses,
                         ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS,
-                        SNAPSHOT_INTERVAL_ENTRIES),
+                        SNAPSHOT_INTERVAL_ENTRIES,
+                        false),
                 new ReplicationEnvironment(process, process, diskExecutor, diskExecutor, network, logStorage, random));
         environment = new ReplicaEnvironment(
                 process,

@@ -7,6 +7,7 @@ import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationException;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
+import io.interlock.replication.model.BootNonces;
 import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
@@ -100,7 +101,7 @@ final class ConsensusNode implements PeerListener {
         tickPeriodNs = Ticks.computePeriodNs(settings.leaderTimeoutMs());
         fastPeriodNs = Ticks.computeFastPeriodNs(settings.leaderTimeoutMs());
         this.isWarmingUp = isLeaderTimeoutExtended;
-        this.bootNonce = environment.random().nextLong();
+        this.bootNonce = BootNonces.createNonce(settings.getOwnAddress(), environment.random());
         Executor backgroundExecutor = backgroundWrites.wrapExecutor(
                 environment.backgroundExecutor(), "an access to a snapshot or spare segment");
         storageFailureHandler =

@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.model.BootNonces;
 import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
@@ -150,13 +151,22 @@ final class Quorums {
         }
         PeerState state = peer.getState();
         // A replaced host proves nothing about the disk of its successor.
-        if (!network.isAtRegisteredAddress(peer)
-                && !peer.hasAddress(
-                        raft.getLog().getCluster().removedAddresses().get(member.replicaId()))) {
+        String removedAddress = raft.getLog().getCluster().removedAddresses().get(member.replicaId());
+        if (!(network.isAtRegisteredAddress(peer) || network.isAtAddress(peer, removedAddress))
+                || hasMemberMoved(peer)) {
             return false;
         }
         return !state.hasBeenVoter()
                 || !state.log().lastPosition().isAfter(raft.getLog().getLastPosition());
+    }
+
+    /** Returns whether the member with the id of {@code peer} last started at another address, registered or not. */
+    boolean hasMemberMoved(Peer peer) {
+        return !peer.replacesHost()
+                && !raft.getMembership().contains(peer.getMemberId())
+                && BootNonces.haveDifferentAddresses(
+                        peer.getBootNonce(),
+                        raft.getLastBootNonce(peer.getMemberId().replicaId()));
     }
 
     private List<Peer> listConnectedPeers(List<MemberId> members) {

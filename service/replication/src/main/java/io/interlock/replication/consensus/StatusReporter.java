@@ -108,14 +108,16 @@ record StatusReporter(
     /** Returns a suffix with {@code remedy} if a registered id is connected from another host, or else an empty text. */
     private String describeUnregisteredHosts(String remedy) {
         List<String> replicaIds = network.listPeers().stream()
-                .filter(network::isUnregisteredHost)
+                .filter(peer ->
+                        network.isUnregisteredHost(peer) || (raft.getLeader() == null && quorums.hasMemberMoved(peer)))
                 .map(peer -> peer.getMemberId().replicaId())
                 .filter(raft.getLog().getCluster().addresses()::containsKey)
                 .toList();
         return replicaIds.isEmpty()
                 ? ""
                 : "; " + replicaIds
-                        + " connected from an unregistered address: stop a replaced host, and for a new one " + remedy;
+                        + " connected from an unregistered address, or one that its member has left: stop a replaced host, and for a new one "
+                        + remedy;
     }
 
     private String explainMissingLeader() {
@@ -128,8 +130,7 @@ record StatusReporter(
         return "no quorum: of " + voterCount + " voters, " + Quorums.computeMajoritySize(voterCount)
                 + " must be reachable and not suspect, or " + Quorums.computeRecoverySize(voterCount)
                 + " must be reachable" + (witnessIds.isEmpty() ? "" : " together with the learners " + witnessIds)
-                + describeUnregisteredHosts(
-                        "set its own `peers` entry to the registered address until `interlock cluster add` succeeds");
+                + describeUnregisteredHosts("run `interlock recover --replace-host` there, and restart it");
     }
 
     private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership) {

@@ -42,7 +42,7 @@ public final class LogProbe implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         connection.send(PeerFrame.encodeFrame(new PeerFrame.Hello(
-                PeerFrame.Channel.CONTROL, FOREIGN_INCARNATION, 0, 0, LogPosition.ORIGIN, "", false)));
+                PeerFrame.Channel.CONTROL, FOREIGN_INCARNATION, 0, 0, LogPosition.ORIGIN, "", false, false)));
     }
 
     @Override

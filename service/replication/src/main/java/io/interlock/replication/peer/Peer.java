@@ -38,6 +38,7 @@ public final class Peer {
 
     private final MemberId memberId;
     private final long bootNonce;
+    private final boolean replacesHost;
     private final EventLoop loop;
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
@@ -66,6 +67,7 @@ public final class Peer {
         this.memberId = new MemberId(replicaId, hello.diskId());
         this.configuredAddress = hello.address();
         this.bootNonce = hello.bootNonce();
+        this.replacesHost = hello.replacesHost();
         this.loop = loop;
     }
 
@@ -73,8 +75,16 @@ public final class Peer {
         return memberId;
     }
 
-    public boolean hasAddress(@Nullable String address) {
-        return configuredAddress.equals(address) || dialedAddresses.contains(address);
+    boolean namesAddress(@Nullable String address) {
+        return configuredAddress.equals(address);
+    }
+
+    boolean wasDialedAt(@Nullable String address) {
+        return dialedAddresses.contains(address);
+    }
+
+    public boolean replacesHost() {
+        return replacesHost;
     }
 
     List<String> listDialedAddresses() {

@@ -25,6 +25,7 @@ sealed interface PeerFrame {
      *
      * @param address the sender's address in its own configuration, or empty if unknown
      * @param isActive whether the sender knows a leader, or is the only voter
+     * @param replacesHost whether an administrator has declared that the sender replaces the lost host of its id
      */
     record Hello(
             Channel channel,
@@ -33,7 +34,8 @@ sealed interface PeerFrame {
             long bootNonce,
             LogPosition lastPosition,
             String address,
-            boolean isActive)
+            boolean isActive,
+            boolean replacesHost)
             implements PeerFrame {}
 
     /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
@@ -61,7 +63,8 @@ sealed interface PeerFrame {
                         .writeBoolean(true)
                         .writePosition(hello.lastPosition())
                         .writeString(hello.address())
-                        .writeBoolean(hello.isActive());
+                        .writeBoolean(hello.isActive())
+                        .writeBoolean(hello.replacesHost());
             case Keepalive ignored -> output.writeByte(KEEPALIVE);
             case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
             case Consensus consensus ->
@@ -109,7 +112,8 @@ sealed interface PeerFrame {
                 bootNonce,
                 input.readPosition(),
                 input.readString(),
-                // Release 4.0.0 does not send it.
-                !input.hasRemaining() || input.readBoolean());
+                // Release 4.0.0 sends neither flag.
+                !input.hasRemaining() || input.readBoolean(),
+                input.hasRemaining() && input.readBoolean());
     }
 }

@@ -107,15 +107,21 @@ public final class PeerNetwork {
         return peer != null && peer.getMemberId().equals(member) ? peer : null;
     }
 
-    /** Returns whether {@code peer} names the registered address of its id as its own, or was dialed at it. */
     public boolean isAtRegisteredAddress(Peer peer) {
-        return peer.hasAddress(addresses.get(peer.getMemberId().replicaId()));
+        return isAtAddress(peer, addresses.get(peer.getMemberId().replicaId()));
+    }
+
+    /** Only a member is believed when it names {@code address}. A replaced host can have its successor's configuration. */
+    public boolean isAtAddress(Peer peer, @Nullable String address) {
+        return peer.wasDialedAt(address)
+                || (membership.contains(peer.getMemberId()) && peer.namesAddress(address))
+                || (address != null && peer.replacesHost());
     }
 
     /** Returns whether {@code peer} is at the unregistered address at which a dial last reached the member with its id. */
     public boolean isAtLastMemberAddress(Peer peer) {
         return unregisteredMemberAddresses.getOrDefault(peer.getMemberId().replicaId(), List.of()).stream()
-                .anyMatch(peer::hasAddress);
+                .anyMatch(peer::wasDialedAt);
     }
 
     /** Returns whether {@code peer} is no member, and has not been reached at the registered address of its id. */
@@ -169,8 +175,9 @@ public final class PeerNetwork {
                 state.self().diskId(),
                 bootNonce,
                 lastPosition.get(),
-                settings.seedAddresses().getOrDefault(settings.replicaId(), ""),
-                listener.isIncarnationActive());
+                settings.getOwnAddress(),
+                listener.isIncarnationActive(),
+                settings.replacesHost() && lastPosition.get().index() == 0);
     }
 
     /** Returns whether this replica may exchange messages with the sender of {@code hello}. */
@@ -230,13 +237,12 @@ public final class PeerNetwork {
     }
 
     /**
-     * An empty log has no position to compare, so this replica's configuration decides between two disks.
+     * If one of two disks is empty or has never voted, their logs cannot be compared, so this replica's configuration decides.
      * That may be rolled back, in which case the actual voter has later entries than this replica.
      */
     private boolean isReplacedInLog(Peer previous, PeerFrame.Hello hello) {
         PeerState state = previous.getState();
-        return hello.lastPosition().equals(LogPosition.ORIGIN)
-                && state.hasBeenVoter()
+        return hello.lastPosition().equals(LogPosition.ORIGIN) == state.hasBeenVoter()
                 && isOutdatedNonMember(previous)
                 && membership
                         .voters()
@@ -248,8 +254,8 @@ public final class PeerNetwork {
         String address = addresses.get(previous.getMemberId().replicaId());
         return address != null
                 && lastPosition.get().index() > 0
-                && (address.equals(hello.address()) || address.equals(dialedAddress))
-                && !previous.hasAddress(address)
+                && (hello.replacesHost() || address.equals(dialedAddress))
+                && !isAtAddress(previous, address)
                 && isOutdatedNonMember(previous);
     }
 
@@ -303,7 +309,8 @@ public final class PeerNetwork {
                 // This reaches either the same process, which confirms its address, or its successor.
                 dialTarget(new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
                 logUnregisteredHost(peer, address);
-            } else if (peer != null && !isAtRegisteredAddress(peer)) {
+            }
+            if (peer != null && !isAtRegisteredAddress(peer)) {
                 peer.takeAddressToProbe()
                         .ifPresent(target -> dialTarget(new DialTarget(replicaId, target, PeerFrame.Channel.CONTROL)));
             }
@@ -316,8 +323,8 @@ public final class PeerNetwork {
                 && peer.getAgeTicks() / Ticks.RECONNECT_INTERVAL == UNREGISTERED_HOST_DIAL_COUNT) {
             LOGGER.warn(
                     "{} ignores {}, which is not at its registered address {}. If it is a replaced host, stop it."
-                            + " Otherwise run `interlock cluster add`; without a leader, first set its own `peers`"
-                            + " entry to the registered address and `peerListenAddress` to its real one",
+                            + " Otherwise run `interlock cluster add`; without a leader, first run"
+                            + " `interlock recover --replace-host` there, and restart it",
                     settings.replicaId(),
                     peer.getMemberId(),
                     registeredAddress);

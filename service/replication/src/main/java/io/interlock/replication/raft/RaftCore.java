@@ -32,6 +32,7 @@ import io.microraft.model.message.VoteResponse;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,8 @@ public final class RaftCore {
     private @Nullable RaftGroupMembersState convertedMembers;
     private Membership membership = Membership.UNKNOWN;
     private boolean hasBeenVoter;
+    private final Map<String, Long> lastBootNonces = new HashMap<>();
+    private LogPosition lastBootNoncesPosition = LogPosition.ORIGIN;
 
     /** Restores {@code stored}. A leader appends {@code newTermOperation} as the first entry of its term. */
     public RaftCore(
@@ -138,6 +141,21 @@ public final class RaftCore {
             }
         }
         return addresses;
+    }
+
+    /** Returns the last boot nonce of {@code replicaId} in this log, which may be uncommitted, or 0. */
+    public long getLastBootNonce(String replicaId) {
+        if (!lastBootNoncesPosition.equals(log.getLastPosition())) {
+            lastBootNoncesPosition = log.getLastPosition();
+            lastBootNonces.clear();
+            lastBootNonces.putAll(log.getCluster().bootNonces());
+            for (long index = getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
+                if (log.getEntry(index).operation() instanceof Operation.ConfirmBoot boot) {
+                    lastBootNonces.put(boot.replicaId(), boot.bootNonce());
+                }
+            }
+        }
+        return lastBootNonces.getOrDefault(replicaId, 0L);
     }
 
     public boolean hasCommittedInTerm() {

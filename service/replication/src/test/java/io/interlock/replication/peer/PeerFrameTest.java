@@ -76,7 +76,7 @@ class PeerFrameTest {
     @ValueSource(ints = {30, 31})
     void rejectsTheHelloOfAReleaseBeforeVersion4(int byteCount) {
         byte[] bytes = PeerFrame.encodeFrame(
-                new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, "", true));
+                new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, "", true, false));
 
         assertThatThrownBy(() -> PeerFrame.decodeFrame(Arrays.copyOf(bytes, byteCount)))
                 .hasMessageContaining("release before 4.0.0");
@@ -124,6 +124,7 @@ class PeerFrameTest {
                         random.nextLong(),
                         new LogPosition(term, index),
                         "host:1",
+                        random.nextBoolean(),
                         random.nextBoolean()),
                 new PeerFrame.Keepalive(),
                 new PeerFrame.Copy(index, bytes),

@@ -20,6 +20,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetSocketAddress;
@@ -143,6 +144,8 @@ public final class ApiServer implements AutoCloseable {
             }
             return options.setSsl(true)
                     .setUseAlpn(true)
+                    // These are also the versions that Vert.x accepts. By default, nginx and HAProxy send HTTP/1.0.
+                    .setAlpnVersions(List.of(HttpVersion.HTTP_2, HttpVersion.HTTP_1_1, HttpVersion.HTTP_1_0))
                     .setKeyCertOptions(new PemKeyCertOptions()
                             .setCertValue(readPem(settings.certificate()))
                             .setKeyValue(readPem(settings.privateKey())));

@@ -145,7 +145,8 @@ public record ReplicaConfiguration(
                     peers,
                     Objects.requireNonNullElse(leaderTimeoutMs, ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS),
                     Objects.requireNonNullElse(
-                            snapshotIntervalEntries, ReplicationSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES));
+                            snapshotIntervalEntries, ReplicationSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES),
+                    false);
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(String.valueOf(e.getMessage()), e);
         }

@@ -192,7 +192,9 @@ public final class ReplicaProcess implements AutoCloseable {
             ModelCache models,
             CompletableFuture<NettyNetwork> pendingNetwork,
             MeterRegistry registry) {
-        ReplicationSettings replicationSettings = configuration.createReplicationSettings();
+        ReplicationSettings replicationSettings = HostReplacementFile.consume(configuration)
+                ? configuration.createReplicationSettings().withHostReplacement()
+                : configuration.createReplicationSettings();
 
         History history = addResource(ReplicaStores.openHistory(
                 configuration.dataDirectory(),

@@ -9,6 +9,11 @@ import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.server.process.ReplicaProcess;
 import io.interlock.transport.Identity;
 import io.interlock.transport.TestCertificates;
+import io.interlock.transport.TlsFiles;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -20,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,8 +55,13 @@ class MonitoringTest {
     }
 
     @Test
-    void reportsAMissingQuorumWithEachMethod(@TempDir Path directory) throws IOException {
-        new TestCertificates(directory).writeFiles(new Identity(Identity.Role.REPLICA, "r1"));
+    void reportsAMissingQuorumWithEachMethodOverHttp10AndTls(@TempDir Path directory) throws IOException {
+        TlsFiles files = new TestCertificates(directory).writeFiles(new Identity(Identity.Role.REPLICA, "r1"));
+        SslContext tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(files.caCertificate().toFile())
+                .build();
+        SocketFactory sockets = ((JdkSslContext) tls).context().getSocketFactory();
         int port = findFreePort();
         ReplicaConfiguration empty = ReplicaConfiguration.of(
                 "r1",
@@ -58,11 +69,11 @@ class MonitoringTest {
                 directory,
                 Map.of("r1", "127.0.0.1:" + findFreePort()),
                 "127.0.0.1:0",
-                HttpSettings.createPlain("127.0.0.1:" + port, List.of()));
+                new HttpSettings("127.0.0.1:" + port, files.certificate(), files.privateKey(), List.of(), null));
 
         try (ReplicaProcess unused = ReplicaProcess.start(empty)) {
             for (String method : List.of("GET", "HEAD", "OPTIONS")) {
-                assertThat(readHeader(port, method + " /health/ready HTTP/1.0\r\n"))
+                assertThat(readHeader(sockets, port, method + " /health/ready HTTP/1.0\r\n"))
                         .as(method)
                         .startsWith("HTTP/1.0 503");
             }
@@ -72,7 +83,10 @@ class MonitoringTest {
     @Test
     void servesAnUnbufferedEventStreamOverHttp10() {
         assertThat(waitUntil(
-                        () -> readHeader(replica.port, "GET /v1/events HTTP/1.0\r\nAuthorization: Bearer operator\r\n"),
+                        () -> readHeader(
+                                SocketFactory.getDefault(),
+                                replica.port,
+                                "GET /v1/events HTTP/1.0\r\nAuthorization: Bearer operator\r\n"),
                         header -> !header.contains(" 503 ")))
                 .startsWith("HTTP/1.0 200")
                 .contains("x-accel-buffering: no")
@@ -90,8 +104,8 @@ class MonitoringTest {
                 .containsPattern("\ninterlock_certificate_expiry_timestamp_seconds [\\d.]+E9");
     }
 
-    private static String readHeader(int port, String request) {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    private static String readHeader(SocketFactory sockets, int port, String request) {
+        try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), port)) {
             socket.setSoTimeout(60_000);
             socket.getOutputStream().write((request + "\r\n").getBytes(UTF_8));
             return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))

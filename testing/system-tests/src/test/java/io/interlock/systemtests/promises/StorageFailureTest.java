@@ -15,6 +15,7 @@ import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
+import io.interlock.transport.TestPorts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -78,6 +79,27 @@ class StorageFailureTest {
             assertThat(besideLeader.output()).contains("has a leader");
             assertThat(besideSurvivor.output()).contains("r2 has a later log than r1", "r3 was not compared");
             assertThat(cluster.getProcess("r2").isAlive()).isTrue();
+        }
+    }
+
+    @Test
+    void endsAnOutageWithAHostThatIsDeclaredAsTheReplacement() {
+        try (TestCluster cluster = startCluster()) {
+            cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).kill());
+            Path file = directory.resolve("r3/replica.json");
+            assertThat(Cli.runCommand("recover", "--config", file, "--replace-host")
+                            .output())
+                    .contains("holds a log");
+            FileAccess.deleteRecursively(directory.resolve("r3/data"));
+            ObjectNode configuration = Json.read(file, ObjectNode.class);
+            configuration.withObjectProperty("peers").put("r3", "127.0.0.1:" + TestPorts.findFreePort());
+            Json.write(file, configuration);
+
+            Cli.runSuccessfully("recover", "--config", file, "--replace-host");
+            cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).restart());
+
+            cluster.getLocalCluster().waitUntilReady("r3");
+            assertThat(directory.resolve("r3/data/REPLACE_HOST")).doesNotExist();
         }
     }
 

@@ -5,6 +5,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.core.InvalidInputException;
 import io.interlock.deployment.ClusterRecovery;
 import io.interlock.protocol.codec.Json;
+import io.interlock.server.process.HostReplacementFile;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -34,8 +35,23 @@ public final class RecoverCommand implements Subcommand {
                     "Compare the log with those of the running replicas and check the archive, without changing them.")
     boolean isDryRun;
 
+    @Option(
+            names = "--replace-host",
+            description =
+                    "Instead, state that this empty replica replaces the lost host of its id, while the cluster has no leader.")
+    boolean replacesHost;
+
     @Override
     public Integer call() {
+        if (replacesHost) {
+            if (isDryRun || isConfirmed) {
+                throw new InvalidInputException("--replace-host excludes --dry-run and --accept-data-loss");
+            }
+            HostReplacementFile.create(Json.read(configurationFile, ReplicaConfiguration.class));
+            System.out.println(
+                    "Start this replica. Once it is ready, register its address with `interlock cluster add`.");
+            return 0;
+        }
         if (isDryRun) {
             ClusterRecovery.checkSurvivor(
                     Json.read(configurationFile, ReplicaConfiguration.class), System.out::println);
