@@ -60,7 +60,7 @@ public final class ElementResolver {
     }
 
     /**
-     * Maps each of {@code texts} that has a match to its element, in one pass over the model. An id takes precedence over a
+     * Maps each of {@code texts} that has a match to its element, in one pass over the model unless all are ids. An id takes precedence over a
      * name, and an ambiguous text is rejected.
      *
      * @param station if not null, a name matches only in this station
@@ -69,7 +69,13 @@ public final class ElementResolver {
             GridModel model, Set<Kind> kinds, Collection<String> texts, @Nullable String station) {
         Map<String, List<SearchHit>> candidatesByKey = new HashMap<>();
         texts.forEach(text -> candidatesByKey.put(NameKeys.normalizeName(text), new ArrayList<>()));
-        ModelSearch.listElements(model, kinds).forEach(hit -> {
+        Set<String> distinctTexts = Set.copyOf(texts);
+        List<SearchHit> idHits = kinds.stream()
+                .sorted()
+                .flatMap(kind -> ModelElements.listElements(model, kind, distinctTexts))
+                .toList();
+        boolean areAllIds = idHits.stream().map(SearchHit::id).distinct().count() == distinctTexts.size();
+        (areAllIds ? idHits.stream() : ModelElements.listElements(model, kinds)).forEach(hit -> {
             for (String name :
                     station == null || station.equals(hit.station()) ? listNames(model, hit) : List.of(hit.id())) {
                 List<SearchHit> candidates = candidatesByKey.get(NameKeys.normalizeName(name));

@@ -66,7 +66,7 @@ public final class LocalColoring extends ColorEvidence {
         }
     }
 
-    /** Selects the current state, with all its sensors and with {@code device} in the given position. */
+    /** Selects the current state, with all its sensors and with {@code device}, unless it is absent, in the given position. */
     void setPosition(int device, boolean isClosed) {
         int previousDevice = graph.getDevice();
         if (!graph.setPosition(device, isClosed)
@@ -87,7 +87,9 @@ public final class LocalColoring extends ColorEvidence {
             resetFacts();
         }
         changeCount = state.getChangeCount();
-        repairKey(device);
+        if (device != IdIndex.ABSENT) {
+            repairKey(device);
+        }
     }
 
     /** Takes the live sensors at {@code nodes} as dead, until the next {@link #setPosition}. */

@@ -9,6 +9,7 @@ import io.interlock.console.network.NetworkDiagram;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
+import io.interlock.console.view.StationView;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.http.ElementIds;
@@ -49,8 +50,9 @@ final class GridRoutes {
                                 "Get a station's colors, readings, permits and tags")
                         .replyWith(
                                 StationColoring.class,
-                                exchange ->
-                                        readView(exchange, view -> view.getStation(exchange.getParameter("station")))),
+                                exchange -> context.readState(
+                                        exchange,
+                                        state -> StationView.describeStation(state, exchange.getParameter("station")))),
                 Route.define(
                                 GET,
                                 "/v1/stations/{station}/diagram",
