@@ -49,7 +49,12 @@ public final class PlanBuilder {
     public record Obstacle(String message, List<Reason> reasons) {}
 
     public PlanBuilder(InterlockState state) {
-        study = new Study(state);
+        this(state, new Study(state));
+    }
+
+    /** {@code study} must be of {@code state}, and have no command yet. */
+    public PlanBuilder(InterlockState state, Study study) {
+        this.study = study;
         graph = study.getGraph();
         restrictions = new Restrictions(state, study);
     }

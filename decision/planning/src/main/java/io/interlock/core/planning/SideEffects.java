@@ -43,11 +43,7 @@ public final class SideEffects {
                         Kind.LOAD_RESTORED,
                         "Loads that regain supply",
                         energized.stream().flatMap(graph::getCustomerLoads));
-        addEquipment(
-                notes,
-                Kind.EQUIPMENT_ENERGIZED,
-                "Also energized",
-                node -> energized.get(node) && !ownNodes.contains(node));
+        addEquipment(notes, Kind.EQUIPMENT_ENERGIZED, "Also energized", energized, ownNodes);
         notes.addPoints(
                 Kind.CIRCUIT_CLOSED,
                 "Switches of other circuits that end closed",
@@ -82,21 +78,24 @@ public final class SideEffects {
         List<PlannedStep> steps = plan.getStepsFrom(0);
         IntSet changed = PlannedStep.findChangedDevices(steps);
         Study study = plan.getStudy();
-        BitSet possiblySupplied = markPossiblySupplied();
+        BitSet lost = (BitSet) energizedBefore.clone();
+        lost.andNot(study.copyEnergizedNodes());
+        BitSet possiblyLost = (BitSet) possiblySuppliedBefore.clone();
+        possiblyLost.andNot(energizedBefore);
+        if (!possiblyLost.isEmpty()) {
+            possiblyLost.andNot(markPossiblySupplied());
+        }
         UncertainSupply.Losses losses = uncertainSupply.findLosses();
         PlannedStep.findInterruptedNodes(steps).forEach(losses.temporary()::clear);
-        IntPredicate isLost = node -> energizedBefore.get(node) && !study.isEnergized(node);
-        IntPredicate mayBeLost =
-                node -> !energizedBefore.get(node) && possiblySuppliedBefore.get(node) && !possiblySupplied.get(node);
+        IntPredicate isLost = lost::get;
+        IntPredicate mayBeLost = possiblyLost::get;
         NoteList notes = new NoteList(model)
                 .addLoads(
-                        Kind.LOAD_LOST,
-                        "Loads that lose supply",
-                        graph.getNodes().filter(isLost).flatMap(graph::getCustomerLoads))
+                        Kind.LOAD_LOST, "Loads that lose supply", lost.stream().flatMap(graph::getCustomerLoads))
                 .addLoads(
                         Kind.LOAD_LOST,
                         "Loads that lose supply if they have it now",
-                        graph.getNodes().filter(mayBeLost).flatMap(graph::getCustomerLoads))
+                        possiblyLost.stream().flatMap(graph::getCustomerLoads))
                 .addLoads(
                         Kind.LOAD_LOST,
                         "Loads that may lose supply, because the plan opens one of their uncertain paths",
@@ -113,11 +112,9 @@ public final class SideEffects {
                         PlannedStep.findInterruptedNodes(steps)
                                 .filter(study::isEnergized)
                                 .flatMap(graph::getCustomerLoads));
-        addEquipment(
-                notes,
-                Kind.EQUIPMENT_DEENERGIZED,
-                "Taken out of service too",
-                isLost.or(mayBeLost).and(node -> !ownNodes.contains(node)));
+        BitSet deenergized = (BitSet) lost.clone();
+        deenergized.or(possiblyLost);
+        addEquipment(notes, Kind.EQUIPMENT_DEENERGIZED, "Taken out of service too", deenergized, ownNodes);
         return notes.addPoints(
                         Kind.CIRCUIT_OPENED,
                         "Switches of other circuits that end open",
@@ -159,17 +156,20 @@ public final class SideEffects {
         return steps.stream().filter(filter).mapToInt(PlannedStep::getDevice).distinct();
     }
 
-    private void addEquipment(NoteList notes, Kind kind, String subject, IntPredicate isAffected) {
+    private void addEquipment(NoteList notes, Kind kind, String subject, BitSet nodes, IntSet ownNodes) {
+        IntPredicate isAffected = node -> nodes.get(node) && !ownNodes.contains(node);
         ModelDefinition definition = model.getDefinition();
-        Stream<NoteList.Element> branches = Stream.concat(
-                findBranches("line ", definition.lines(), isAffected),
-                findBranches("transformer ", definition.transformers(), isAffected));
+        Stream<NoteList.Element> branches = nodes.stream().filter(isAffected).noneMatch(graph::isCircuitTerminal)
+                ? Stream.empty()
+                : Stream.concat(
+                        findBranches("line ", definition.lines(), isAffected),
+                        findBranches("transformer ", definition.transformers(), isAffected));
         notes.addElements(
                 kind,
                 subject,
                 Stream.concat(
                         branches,
-                        graph.getNodes()
+                        nodes.stream()
                                 .filter(isAffected)
                                 .filter(graph::isJunction)
                                 .mapToObj(notes::describeNode)));

@@ -55,9 +55,10 @@ class ModelSearchTest {
     private static List<SearchHit> scanElements(List<SearchHit> elements, String text) {
         String[] words = text.toLowerCase(Locale.ROOT).split("\\s+");
         return elements.stream()
-                .filter(hit -> Stream.of(words)
-                        .allMatch((hit.name() + " " + hit.id() + " " + hit.stationName()).toLowerCase(Locale.ROOT)
-                                ::contains))
+                .filter(
+                        hit -> Stream.of(words)
+                                .allMatch((hit.name() + " " + hit.id() + " " + hit.stationName())
+                                        .toLowerCase(Locale.ROOT)::contains))
                 .sorted(Comparator.comparing(
                         hit -> !hit.name().equalsIgnoreCase(text) && !hit.id().equalsIgnoreCase(text)))
                 .limit(30)

@@ -13,6 +13,9 @@ import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanAssembler;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlannedStep;
+import io.interlock.core.planning.study.Study;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyVersion;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -29,13 +32,13 @@ public final class Planner {
     private final PlanAssembler assembler;
     private final OutageEquipment equipment;
 
-    private Planner(InterlockState state, int node) {
-        plan = new PlanBuilder(state);
+    private Planner(InterlockState state, TopologyState topology, int node) {
+        plan = new PlanBuilder(state, new Study(state, topology));
         assembler = new PlanAssembler(state.getVersion(), plan);
         equipment = new OutageEquipment(plan.getGraph(), node);
     }
 
-    /** Returns the cheapest plan that it finds, or the obstacle. {@code state} is not changed. */
+    /** Returns the cheapest plan that it finds, or the obstacle. {@code state} has its values again afterwards. */
     public static Plan createPlan(InterlockState state, PlanRequest request) {
         boolean isIsolation = request.goal() == PlanRequest.Goal.ISOLATE_AND_EARTH;
         if (isIsolation ? request.closeNormallyOpen() : request.furtherOut()) {
@@ -43,10 +46,18 @@ public final class Planner {
                     + " does not apply to the goal " + request.goal());
         }
         int node = findEquipmentNode(state.getModel(), request);
-        Planner planner = new Planner(state, node);
-        return isIsolation
-                ? planner.planIsolation(request.furtherOut())
-                : planner.planRestoration(request.closeNormallyOpen());
+        // A new context would first have to index every permit and contract every station, so the study borrows this
+        // one.
+        TopologyState topology = state.getTopology();
+        TopologyVersion version = topology.publishVersion();
+        try {
+            Planner planner = new Planner(state.copy(), topology, node);
+            return isIsolation
+                    ? planner.planIsolation(request.furtherOut())
+                    : planner.planRestoration(request.closeNormallyOpen());
+        } finally {
+            topology.openVersion(version);
+        }
     }
 
     private Plan planIsolation(boolean isFurtherOut) {

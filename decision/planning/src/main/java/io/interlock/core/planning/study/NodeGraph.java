@@ -1,6 +1,7 @@
 package io.interlock.core.planning.study;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
@@ -37,8 +38,8 @@ public final class NodeGraph {
 
     /** Returns whether {@code device} is certainly in the position that {@code action} leads to. */
     public boolean isInPosition(int device, Action action) {
-        return topology.getReading(device) == (action == Action.CLOSE ? Reading.CLOSED : Reading.OPEN)
-                && topology.getOutstanding(device).isEmpty();
+        int status = topology.getStatus(device);
+        return action == Action.CLOSE ? status == Status.ACTIVE : status == 0 || status == Status.RECLOSING;
     }
 
     public boolean isClosed(int device) {
@@ -173,15 +174,27 @@ public final class NodeGraph {
 
     /** As {@link #collectRegion}, for a large region. */
     public BitSet markRegion(IntStream start, IntPredicate isPassable) {
+        // The nodes of a station are adjacent in memory, so depth first has far fewer cache misses than breadth first.
+        IntArrayList stack = IntArrayList.toList(start);
         BitSet region = new BitSet();
-        traverseNodes(start, isPassable, true, region, node -> false);
+        stack.forEach(region::set);
+        while (!stack.isEmpty()) {
+            int node = stack.popInt();
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                int target = adjacency.getTarget(edge);
+                if (!region.get(target) && isCrossed(edge, isPassable, true)) {
+                    region.set(target);
+                    stack.push(target);
+                }
+            }
+        }
         return region;
     }
 
     /** Returns the nodes that {@code node} reaches through the switches that {@code isPassable} alone. */
     public IntSet collectSwitchgear(int node, IntPredicate isPassable) {
         IntSet region = new IntLinkedOpenHashSet();
-        traverseNodes(IntStream.of(node), isPassable, false, new BitSet(), other -> !region.add(other));
+        traverseNodes(IntStream.of(node), isPassable, false, other -> !region.add(other));
         return region;
     }
 
@@ -192,11 +205,12 @@ public final class NodeGraph {
 
     /** Visits the same nodes as {@link #collectRegion}, breadth first, and returns true as soon as one {@code isTarget}. */
     public boolean searchRegion(IntStream start, IntPredicate isPassable, IntPredicate isTarget) {
-        return traverseNodes(start, isPassable, true, new BitSet(), isTarget);
+        return traverseNodes(start, isPassable, true, isTarget);
     }
 
     private boolean traverseNodes(
-            IntStream start, IntPredicate isPassable, boolean crossesBranches, BitSet visited, IntPredicate isTarget) {
+            IntStream start, IntPredicate isPassable, boolean crossesBranches, IntPredicate isTarget) {
+        BitSet visited = new BitSet();
         IntArrayList queue = IntArrayList.toList(start.distinct());
         queue.forEach(visited::set);
         for (int index = 0; index < queue.size(); index++) {
@@ -205,18 +219,21 @@ public final class NodeGraph {
                 return true;
             }
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                EdgeKind kind = adjacency.getKind(edge);
                 int target = adjacency.getTarget(edge);
-                if (!visited.get(target)
-                        && (kind.isSwitch()
-                                ? isPassable.test(adjacency.getElement(edge))
-                                : crossesBranches && kind != EdgeKind.EXTERNAL)) {
+                if (!visited.get(target) && isCrossed(edge, isPassable, crossesBranches)) {
                     visited.set(target);
                     queue.add(target);
                 }
             }
         }
         return false;
+    }
+
+    private boolean isCrossed(int edge, IntPredicate isPassable, boolean crossesBranches) {
+        EdgeKind kind = adjacency.getKind(edge);
+        return kind.isSwitch()
+                ? isPassable.test(adjacency.getElement(edge))
+                : crossesBranches && kind != EdgeKind.EXTERNAL;
     }
 
     private IntStream getEdges(int node) {

@@ -35,8 +35,13 @@ public final class Study {
     private final BitSet movedDevices = new BitSet();
 
     public Study(InterlockState state) {
+        this(state, state.getTopology().copy());
+    }
+
+    /** Changes {@code topology}, which must have the values of {@code state} without being its context. */
+    public Study(InterlockState state, TopologyState topology) {
+        this.topology = topology;
         this.state = state;
-        topology = state.getTopology().copy();
         checker = new SafetyChecker(state, topology, /* checksReleases= */ false, state.getLogTimeMs(), null);
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);

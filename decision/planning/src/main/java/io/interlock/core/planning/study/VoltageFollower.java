@@ -26,10 +26,13 @@ final class VoltageFollower {
         this.undoLog = undoLog;
         model = graph.getModel();
         energizedNodes = graph.markRegion(graph.getSourceNodes(), graph::isClosed);
-        BitSet possiblySupplied = graph.markRegion(graph.getSourceNodes(), graph::mayConduct);
+        BitSet possiblySupplied = null;
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             int node = model.getNode1(sensor);
             if (graph.isLiveSensor(sensor) && !energizedNodes.get(node)) {
+                if (possiblySupplied == null) {
+                    possiblySupplied = graph.markRegion(graph.getSourceNodes(), graph::mayConduct);
+                }
                 indirectInfeeds.set(node, possiblySupplied.get(node));
                 unexplainedSensors.set(sensor, !possiblySupplied.get(node));
             }

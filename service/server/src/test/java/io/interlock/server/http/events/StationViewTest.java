@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.StationView;
-import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
@@ -76,21 +75,21 @@ class StationViewTest {
     private void changeState(int round) {
         String device = DEVICES.get(random.nextInt(DEVICES.size()));
         Action action = random.nextBoolean() ? Action.OPEN : Action.CLOSE;
-            if (round > 250 && round % 10 == 0) {
-                boolean isHold = round % 20 == 0;
-                interlock.submitRequest(
-                        "alice",
-                        new Request.AddTag(
-                                null,
-                                isHold ? TagKind.HOLD : TagKind.DO_NOT_OPERATE,
-                                isHold ? null : device,
-                                null,
-                                isHold ? "L1" : null,
-                                "work"));
-            } else if (round % 3 == 0) {
-                interlock.requestPermit("alice", device, action);
-            } else {
-                interlock.changePoint(device, VALUES.get(random.nextInt(VALUES.size())));
-            }
+        if (round > 250 && round % 10 == 0) {
+            boolean isHold = round % 20 == 0;
+            interlock.submitRequest(
+                    "alice",
+                    new Request.AddTag(
+                            null,
+                            isHold ? TagKind.HOLD : TagKind.DO_NOT_OPERATE,
+                            isHold ? null : device,
+                            null,
+                            isHold ? "L1" : null,
+                            "work"));
+        } else if (round % 3 == 0) {
+            interlock.requestPermit("alice", device, action);
+        } else {
+            interlock.changePoint(device, VALUES.get(random.nextInt(VALUES.size())));
+        }
     }
 }
