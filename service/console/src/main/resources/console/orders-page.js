@@ -1,9 +1,9 @@
 // The list of switching orders. With parameters, the page shows one order or an uploaded schedule instead.
 
-import { encodePath, getUser, submitRequest } from "./api.js";
+import { encodePath, getResource, getUser, submitRequest } from "./api.js";
 import { openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, createLongList, formatTime, updateChildren } from "./dom.js";
-import { followList } from "./live-data.js";
+import { createPoller, followList } from "./live-data.js";
 import { createLiveTable } from "./live-table.js";
 import { createPrecondition } from "./order-actions.js";
 import { createOrderPage } from "./order-page.js";
@@ -11,12 +11,14 @@ import { isActiveOrder, isStoppedOrder } from "./order-run.js";
 import { createFilters, createPageLink, createProgress, formatCount, matchesText } from "./page-parts.js";
 import { createSchedulePage, createUploadButtons } from "./schedule-page.js";
 
+const APPROVAL_POLL_INTERVAL_MS = 5000;
+
 const isOwnOrder = (order) => isActiveOrder(order) && (order.operator ?? order.author) === getUser().name;
 
 const SELECTIONS = new Map([
   ["active", isActiveOrder],
-  ["ready to start", (order) => order.state === "READY" && order.waitsFor.length === 0],
-  ["awaiting approval", (order) => order.state === "AWAITING_APPROVAL"],
+  ["ready to start", (order) => order.state === "READY" && order.waitsFor.length === 0 && !order.isApprovalLapsed],
+  ["awaiting approval", (order) => order.state === "AWAITING_APPROVAL" || order.isApprovalLapsed],
   ["in progress", (order) => order.state === "IN_PROGRESS"],
   ["stopped", isStoppedOrder],
   ["mine", isOwnOrder],
@@ -28,12 +30,18 @@ const FILTERS = [
   { name: "text", label: "Title, user or id" },
 ];
 
+function describeState(order) {
+  if (order.isApprovalLapsed) {
+    return createBadge("AWAITING_APPROVAL");
+  }
+  return order.state === "READY" && order.waitsFor.length > 0
+    ? [createBadge("WAITING"), ` for ${formatCount(order.waitsFor.length, "order")}`]
+    : createBadge(isStoppedOrder(order) ? "STOPPED" : order.state);
+}
+
 const COLUMNS = {
   Title: ({ id, title }) => createElement("p", {}, createPageLink(title, "orders", { id })),
-  State: (order) =>
-    order.state === "READY" && order.waitsFor.length > 0
-      ? [createBadge("WAITING"), ` for ${formatCount(order.waitsFor.length, "order")}`]
-      : createBadge(isStoppedOrder(order) ? "STOPPED" : order.state),
+  State: describeState,
   "Steps done in sequence": (order) => createProgress(order.completedStepCount, order.stepCount),
   Author: (order) => order.author,
   Operator: (order) => order.operator,
@@ -58,9 +66,11 @@ function confirmCancellation(orders) {
 
 function createListPage(parameters) {
   let orders = [];
+  let lapsedIds = new Set();
   const actions = createElement("div");
   const listMatching = () =>
     orders
+      .map((order) => (lapsedIds.has(order.id) && isActiveOrder(order) ? { ...order, isApprovalLapsed: true } : order))
       .filter(SELECTIONS.get(parameters.get("show")) ?? isActiveOrder)
       .filter((order) => matchesText(parameters, order.title, order.author, order.operator, order.id));
   const listUnstarted = () => listMatching().filter((order) => isOwnOrder(order) && !order.operator);
@@ -80,6 +90,14 @@ function createListPage(parameters) {
     table.reloadRows();
   }
 
+  // No event reports that an approver has lost authority.
+  const approvalPoller = createPoller(async () => {
+    const awaiting = await getResource("/v1/orders?awaiting=APPROVAL");
+    lapsedIds = new Set(awaiting.filter((order) => order.state !== "AWAITING_APPROVAL").map((order) => order.id));
+    renderOrders();
+  }, APPROVAL_POLL_INTERVAL_MS);
+  const list = followList("/v1/orders", "order", renderOrders);
+
   return {
     element: createElement(
       "div",
@@ -93,7 +111,14 @@ function createListPage(parameters) {
       createFilters(FILTERS, parameters, renderOrders),
       table.element,
     ),
-    ...followList("/v1/orders", "order", renderOrders),
+    query: list.query,
+    onEvent(type, data) {
+      list.onEvent(type, data);
+      if (type === "order" && lapsedIds.has(data.resource.id)) {
+        approvalPoller.invalidate();
+      }
+      approvalPoller.poll();
+    },
   };
 }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param loads the ids of all loads that the violation concerns, in model order
  * @param dependsOnUnknown whether a value of the unknown readings could remove the violation; if so, no override applies
  * @param undecided whether a search reached its work limit, so that the refusal may be needless
- * @param remainingWaitMs for an opening, the longest time for which dispatched commands can still block it
+ * @param remainingWaitMs for an opening, the longest time for which dispatched commands can still block it; for a command that
+ *     is pending after the end of its permit, the rest of its operating window
  * @param references the equipment that {@code message} names
  */
 public record Reason(
@@ -59,7 +60,12 @@ public record Reason(
     }
 
     public Reason withRemainingWait(long waitMs) {
-        String text = message + " The wait is at most " + Math.ceilDiv(waitMs, 1_000) + " s.";
+        return withDetail("The wait is at most " + Math.ceilDiv(waitMs, 1_000) + " s.", waitMs);
+    }
+
+    /** Appends {@code sentence} to the message, and sets {@code remainingWaitMs} to {@code waitMs}. */
+    public Reason withDetail(String sentence, @Nullable Long waitMs) {
+        String text = message + " " + sentence;
         return new Reason(
                 code,
                 mode,

@@ -72,6 +72,29 @@ class IssuedPermitTest {
     }
 
     @Test
+    void namesTheSwitchThatVoidedAPermitAndWhenItMoved() {
+        Decision permit = interlock.requestPermit("alice", "extension", CLOSE);
+        interlock.changePoint("feeder", PointValue.OPEN);
+        interlock.advanceTime(1_500);
+
+        assertThat(interlock.dispatchPermit(permit).reasons().getFirst().message())
+                .contains("breaker feeder at A tripped 1.5 s ago");
+    }
+
+    @Test
+    void namesTheUnknownPointOrTheSensorOfAChangedSection() {
+        Decision permit = interlock.requestPermit("alice", "a.Q8", CLOSE);
+        interlock.changePoint("a.VT", PointValue.LIVE, PointValue.DEAD);
+        assertThat(interlock.dispatchPermit(permit).reasons().getFirst().message())
+                .contains("the section of voltage sensor a.VT at A");
+
+        permit = interlock.requestPermit("alice", "a.Q8", CLOSE);
+        interlock.advanceTime(3_000, "B");
+        assertThat(interlock.dispatchPermit(permit).reasons().getFirst().message())
+                .contains("disconnector b.Q9 at B", "now reads STALE");
+    }
+
+    @Test
     void voidsAPermitWhoseRemoteEndWasStaleInBetween() {
         Decision permit = interlock.requestPermit("alice", "a.Q8", CLOSE);
         interlock.advanceTime(3_000, "B");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.SwitchingOrder;
@@ -19,6 +20,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderApprovalTest extends AbstractOrderTest {
+    @Test
+    void findsNoReversalOfAnOrderThatReturnedItsSwitch() {
+        List<OrderStep> steps =
+                List.of(new OrderStep("Q1", Action.CLOSE, false, null), new OrderStep("Q1", Action.OPEN, false, null));
+        String id = createOrder("alice", steps, true, List.of()).id();
+        interlock.submitRequest("bob", new Request.OrderRequest.ApproveOrder(null, id));
+        startOrder(id);
+        steps.forEach(step -> runStep("alice", createStep(id, step.device(), step.action())));
+
+        SwitchingOrder next = createOrder("alice", steps.subList(0, 1), false, List.of());
+
+        assertThat(next.state()).isEqualTo(SwitchingOrder.State.READY);
+        assertThat(next.reverses()).isNull();
+    }
+
     @Test
     void requiresApprovalOfAReversalThatWasStoredInAdvance() {
         String reversal = createOrder("alice", List.of(new OrderStep("Q1", Action.OPEN, false, null)), false, List.of())

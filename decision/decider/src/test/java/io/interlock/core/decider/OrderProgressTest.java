@@ -15,10 +15,12 @@ import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.state.order.OrderRules;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,22 @@ class OrderProgressTest extends AbstractOrderTest {
         interlock.executeInField(interlock.requestAndDispatch("Q1", CLOSE));
         interlock.executeInField(interlock.requestAndDispatch("Q1", OPEN));
         runStep("alice", createStep(startClosing("Q1"), "Q1", CLOSE));
+    }
+
+    @Test
+    void marksOnlyAnUncommandedMovementAfterTheEndOfAnOrder() {
+        String id = startClosing("Q1", "Q2");
+        runStep("alice", createStep(id, "Q1", CLOSE));
+        runStep("alice", createStep(id, "Q2", CLOSE));
+        SwitchingOrder completed =
+                StateFixtures.listEvents(interlock, SwitchingOrder.class).getLast();
+
+        interlock.executeInField(interlock.requestAndDispatch("Q1", OPEN));
+        interlock.changePoint("Q2", PointValue.OPEN);
+
+        assertThat(OrderRules.markDepartures(interlock.getState(), completed).steps())
+                .map(OrderStep::hasUnresolvedInterruption)
+                .containsExactly(false, true);
     }
 
     @Test

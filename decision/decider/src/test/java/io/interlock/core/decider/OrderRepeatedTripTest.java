@@ -8,7 +8,6 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.state.InterlockState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,11 +73,7 @@ class OrderRepeatedTripTest extends AbstractOrderTest {
     }
 
     private long countOrderEvents() {
-        InterlockState replica = new InterlockState(interlock.getModels());
-        return interlock.getEntries().stream()
-                .flatMap(entry -> replica.applyEntry(entry, entry.term()).events().stream())
-                .filter(event -> event.resource() instanceof SwitchingOrder)
-                .count();
+        return StateFixtures.listEvents(interlock, SwitchingOrder.class).size();
     }
 
     private void repeatTrip(String breaker) {

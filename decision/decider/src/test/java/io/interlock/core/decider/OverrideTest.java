@@ -13,10 +13,13 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Role;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverrideTest {
     private final TestInterlock interlock = StateFixtures.createInterlock();
@@ -47,6 +50,17 @@ class OverrideTest {
         assertThat(cancelOverride("alice", requestOverride(openFeeder(null))).state())
                 .isEqualTo(RuleOverride.State.WITHDRAWN);
         assertThat(interlock.getState().getOverrides()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"alice, 0", "bob, 1", "carol, 2"})
+    void endsWhenASignerLosesAuthority(String user, int expectedCount) {
+        createApprovedOverride();
+        requestOverride(openFeeder(null));
+
+        interlock.applyChange(new AdminAction.UpdateUser(TestInterlock.createUser(user, Role.VIEWER)));
+
+        assertThat(interlock.getState().getOverrides()).hasSize(expectedCount);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
@@ -18,6 +19,7 @@ import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.model.Action;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,34 @@ class PendingCommandTest {
         assertCloseIsProtected();
         interlock.advanceTime(630_000);
         assertCloseHasEnded();
+    }
+
+    @Test
+    void endsTheCommandOfADisconnectorThatFinishesItsTravelAfterARestartOfTheStation() {
+        Decision close = interlock.requestAndDispatch("a.Q9", CLOSE);
+        interlock.reportAcknowledgement(close, true, null);
+        interlock.changePoint("a.Q9", PointValue.INTERMEDIATE);
+        interlock.restartStation("A");
+
+        interlock.changePoint("a.Q9", PointValue.CLOSED);
+
+        assertThat(interlock.getPermitState(close)).isEqualTo(PermitState.COMPLETED);
+        StateFixtures.assertAccepted(interlock.requestPermit("bob", "a.Q9", Action.OPEN));
+    }
+
+    @Test
+    void explainsTheWaitForACompletedCommandWhoseTravelWasNotReported() {
+        Decision close = interlock.requestAndDispatch("a.Q9", CLOSE);
+        interlock.reportAcknowledgement(close, true, null);
+        interlock.restartStation("A");
+        interlock.changePoint("a.Q9", PointValue.CLOSED);
+        interlock.advanceTime(3_000);
+
+        Reason reason =
+                interlock.requestPermit("bob", "a.Q9", Action.OPEN).reasons().getFirst();
+
+        assertThat(reason.message()).contains(close.permitId() + " is COMPLETED, but", "window ends in 30 s");
+        assertThat(reason.remainingWaitMs()).isBetween(29_001L, 30_000L);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Event;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Reason;
@@ -120,11 +121,19 @@ public final class StateFixtures {
 
     /** Returns the actions of all movements that the log records. */
     public static List<Action> listMovements(TestInterlock interlock) {
+        return listEvents(interlock, Movement.class).stream()
+                .map(Movement::action)
+                .toList();
+    }
+
+    /** Returns the resources of {@code type} in all events of the log. */
+    public static <T> List<T> listEvents(TestInterlock interlock, Class<T> type) {
         InterlockState replica = new InterlockState(interlock.getModels());
         return interlock.getEntries().stream()
                 .flatMap(entry -> replica.applyEntry(entry, entry.term()).events().stream())
-                .filter(event -> event.resource() instanceof Movement)
-                .map(event -> ((Movement) event.resource()).action())
+                .map(Event::resource)
+                .filter(type::isInstance)
+                .map(type::cast)
                 .toList();
     }
 

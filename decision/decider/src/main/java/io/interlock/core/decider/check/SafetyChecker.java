@@ -203,7 +203,7 @@ public final class SafetyChecker {
                     ReasonClause.of("it has the do-not-operate tag " + tag.id()).withTag(tag.owners(), tag.note());
             reasons.add(createReason(ReasonCode.TAGGED, command, finding));
         }
-        verdict.reasons().forEach(reason -> reasons.add(isOpening(command) ? addRemainingWait(reason) : reason));
+        verdict.reasons().forEach(reason -> reasons.add(addRemainingWait(command, reason)));
         List<Preemption> preemptions = new ArrayList<>(ownDevicePreemptions);
         for (Preemption preemption : verdict.preemptions()) {
             TrackedPermit tracked = getPermit(preemption.permitId());
@@ -220,12 +220,27 @@ public final class SafetyChecker {
                 verdict.notes());
     }
 
-    private Reason addRemainingWait(Reason reason) {
-        if (reason.code() != ReasonCode.PERMIT_CONFLICT) {
+    private Reason addRemainingWait(Command command, Reason reason) {
+        TrackedPermit tracked = reason.conflict() == null
+                ? null
+                : tables.permits().findPermit(reason.conflict().permitId());
+        if (tracked == null) {
             return reason;
         }
-        TrackedPermit tracked = getPermit(requireNonNull(reason.conflict()).permitId());
-        return tracked.getPermit().state().isInField() && !tracked.isAtOldestLevel()
+        Permit permit = tracked.getPermit();
+        if (!permit.state().isOutstanding()) {
+            long waitMs = tracked.getWindowEndMs() - logTimeMs;
+            String sentence = "Permit %s is %s, but its station has not confirmed that the drive has stopped"
+                    .formatted(permit.id(), permit.state());
+            return waitMs > 0
+                    ? reason.withDetail(
+                            sentence + "; its operating window ends in " + Math.ceilDiv(waitMs, 1_000) + " s.", waitMs)
+                    : reason.withDetail(sentence + ".", null);
+        }
+        return isOpening(command)
+                        && reason.code() == ReasonCode.PERMIT_CONFLICT
+                        && tracked.getPermit().state().isInField()
+                        && !tracked.isAtOldestLevel()
                 ? reason.withRemainingWait(tracked.getWindowEndMs() - logTimeMs)
                 : reason;
     }

@@ -10,7 +10,6 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Receipt;
-import io.interlock.core.api.Reference;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
@@ -21,6 +20,7 @@ import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.decider.check.ChangeExplainer;
 import io.interlock.core.decider.check.DecisionContext;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.explain.Hazards;
@@ -266,8 +266,8 @@ public final class CommandDecider {
         if (section == IdIndex.ABSENT) {
             return List.of();
         }
-        Reference changed = Reference.ofSection(model, section);
-        ReasonClause finding = ReasonClause.of(changed.text() + " has changed since the permit was issued", changed);
+        ReasonClause finding = new ChangeExplainer(state, record.permit().networkVersion(), context.logTimeMs())
+                .describeChange(section);
         return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, finding));
     }
 

@@ -20,7 +20,7 @@ final class OrderProgress {
     private final OrderContext state;
     private final SwitchingOrder order;
     private final boolean isAtCircuitTripLevel;
-    private final boolean countsEveryTrip;
+    private final boolean isAtLateEvidenceLevel;
     private final long wallTimeMs;
     private List<OrderStep> steps;
     private boolean isChanged;
@@ -30,7 +30,7 @@ final class OrderProgress {
         this.state = state;
         this.order = order;
         isAtCircuitTripLevel = formatLevel >= OrderTable.CIRCUIT_TRIP_LEVEL;
-        countsEveryTrip = formatLevel >= OrderTable.LATE_EVIDENCE_LEVEL;
+        isAtLateEvidenceLevel = formatLevel >= OrderTable.LATE_EVIDENCE_LEVEL;
         this.wallTimeMs = wallTimeMs;
         steps = order.steps();
         nextIndex = order.completedStepCount();
@@ -175,9 +175,16 @@ final class OrderProgress {
         setStep(index, step.withCompletion(completion));
         if (completion.moved()) {
             OrderTable table = state.getOrders();
-            table.storeMark(table.getMark(step.device())
-                    .withApprovedMove(
-                            order.approver() == null ? null : new SwitchMark.ApprovedMove(order.id(), step.action())));
+            SwitchMark mark = table.getMark(step.device());
+            // An order that has returned a switch to where it found it leaves nothing to undo.
+            boolean isReturned = isAtLateEvidenceLevel
+                    && mark.approvedMove() != null
+                    && mark.approvedMove().orderId().equals(order.id())
+                    && mark.approvedMove().action() != step.action();
+            table.storeMark(mark.withApprovedMove(
+                    order.approver() == null || isReturned
+                            ? null
+                            : new SwitchMark.ApprovedMove(order.id(), step.action())));
         }
         while (nextIndex < steps.size() && steps.get(nextIndex).completion() != null) {
             nextIndex++;
@@ -203,7 +210,8 @@ final class OrderProgress {
         OrderStep.Interruption previous = step.hasUnresolvedInterruption() ? step.interruption() : null;
         if (previous == null
                 || !previous.message().equals(trip.message())
-                || ((countsEveryTrip || movement.omittedCount() == 0) && previous.wallTimeMs() != trip.wallTimeMs())) {
+                || ((isAtLateEvidenceLevel || movement.omittedCount() == 0)
+                        && previous.wallTimeMs() != trip.wallTimeMs())) {
             boolean needsResume = trip.needsResume() || (previous != null && previous.needsResume());
             setStep(
                     index,

@@ -195,7 +195,7 @@ public final class OrderRules {
 
     /**
      * Returns {@code order} with an interruption on each completed step whose device has since left its position. Only an
-     * order in progress records that by itself.
+     * order in progress records that by itself. A command after the end of the order, as in a return to service, is none.
      */
     public static SwitchingOrder markDepartures(OrderContext state, SwitchingOrder order) {
         List<OrderStep> steps = new ArrayList<>(order.steps());
@@ -208,6 +208,7 @@ public final class OrderRules {
             }
             Movement movement = state.findLastMovement(device);
             if (movement != null
+                    && (order.state().isActive() || movement.user() == null)
                     && movement.action() != step.action()
                     && movement.networkVersion() > order.startVersion()
                     && (step.interruption() == null || step.interruption().wallTimeMs() != movement.wallTimeMs())) {

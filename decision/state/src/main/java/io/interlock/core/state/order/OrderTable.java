@@ -34,7 +34,8 @@ public final class OrderTable {
     /** The first format level at which every trip that concerns an order stops it, and a withdrawal has a version. */
     public static final int CIRCUIT_TRIP_LEVEL = 4;
 
-    /** The first format level at which a late sensor or any repeated trip stops an order, and no opening ends a withdrawal. */
+    /** The first format level at which a late sensor or any repeated trip stops an order, no opening ends a withdrawal,
+     * and an order that returns a switch leaves no approved move. */
     public static final int LATE_EVIDENCE_LEVEL = 5;
 
     private static final int MAX_ENDED_ORDER_COUNT = 1_000;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MovementAttributor {
     private static final int POSSIBLE_PERMIT_LEVEL = 5;
+    private static final int TRAVEL_END_LEVEL = 5;
 
     private final NetworkTables tables;
     private final GridModel model;
@@ -45,6 +46,9 @@ final class MovementAttributor {
             } else if (transaction.getFormatLevel() >= POSSIBLE_PERMIT_LEVEL) {
                 markPossiblePermit(changes, nextChangeIndex);
             }
+            if (transaction.getFormatLevel() >= TRAVEL_END_LEVEL) {
+                endTravelAfterRestart(change, report);
+            }
         }
     }
 
@@ -54,6 +58,27 @@ final class MovementAttributor {
             if (change.current() == tracked.getTargetReading()
                     && tracked.getProgress().attribution() != Attribution.EXHAUSTED) {
                 changes.set(index, change.withPossiblePermit(tracked.getPermit()));
+            }
+        }
+    }
+
+    /**
+     * A restarted station cannot report the end of a command that it had acknowledged. But the end of a reported travel does
+     * show it, unless the switch is a breaker: no auto-reclose can get there first, and the contact is no single one.
+     */
+    private void endTravelAfterRestart(ReportedChange change, StationReport report) {
+        StationStream stream = tables.stations().getStream(model.getPointStation(change.point()));
+        if (change.previous() != Reading.INTERMEDIATE || !stream.isStationLink()) {
+            return;
+        }
+        for (TrackedPermit tracked : tables.permits().getPermitsInField(change.point())) {
+            if (change.current() == tracked.getTargetReading()
+                    && tracked.acknowledged()
+                    && !tracked.hasEpoch(report.epoch())
+                    && model.getSwitchKind(change.point()) != SwitchKind.BREAKER) {
+                tables.permits()
+                        .applyProgress(
+                                tracked.withProgress(tracked.getProgress().markEnded()), transaction);
             }
         }
     }

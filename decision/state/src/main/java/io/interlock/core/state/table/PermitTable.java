@@ -336,7 +336,7 @@ public final class PermitTable {
     }
 
     /** Stores {@code tracked}, and completes it if its command has shown the target position and has ended. */
-    private void applyProgress(TrackedPermit tracked, Transaction transaction) {
+    void applyProgress(TrackedPermit tracked, Transaction transaction) {
         replaceProgress(tracked);
         if (!tracked.getProgress().isPending() && tracked.getCompletionTimeMs() != TimedTable.NEVER) {
             changeState(tracked, PermitState.COMPLETED, "", transaction);

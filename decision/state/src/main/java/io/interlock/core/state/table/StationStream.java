@@ -184,4 +184,9 @@ public record StationStream(
                 maxCommandDelayMs,
                 newProblems);
     }
+
+    /** Returns false for a station with a standard protocol, which has an active gateway or a command delay. */
+    boolean isStationLink() {
+        return activeGateway == null && maxCommandDelayMs == 0;
+    }
 }

@@ -119,9 +119,8 @@ final class TelemetryApplier {
      * station's own snapshot does, as its answer to the repeated command would. Another IEC 104 connection cannot.
      */
     private static boolean wouldListCommand(TrackedPermit tracked, long epoch, StationStream stream) {
-        boolean isStationLink = stream.activeGateway() == null && stream.maxCommandDelayMs() == 0;
         return tracked.isReportedPending(epoch)
-                || (isStationLink && !tracked.hasEpoch(epoch) && tracked.endsWithRestart());
+                || (stream.isStationLink() && !tracked.hasEpoch(epoch) && tracked.endsWithRestart());
     }
 
     /** The station read its clock between the time of the watermark and now. */

@@ -36,6 +36,10 @@ import java.util.concurrent.CompletableFuture;
 final class OrderRoutes {
     private final RouteContext context;
 
+    private enum Awaited {
+        APPROVAL
+    }
+
     OrderRoutes(RouteContext context) {
         this.context = context;
     }
@@ -46,13 +50,10 @@ final class OrderRoutes {
                                 GET,
                                 "/v1/orders",
                                 "List the active and the last 1,000 ended switching orders, without their steps")
-                        .replyWithList(
-                                SwitchingOrder.class,
-                                exchange -> context.readState(
-                                        exchange,
-                                        state -> state.getOrders().getOrders().stream()
-                                                .map(SwitchingOrder::withoutSteps)
-                                                .toList())),
+                        .addQueryParameter(
+                                "awaiting",
+                                "APPROVAL lists only those that need one, also if their approver has lost authority.")
+                        .replyWithList(SwitchingOrder.class, this::listOrders),
                 Route.define(POST, "/v1/orders", "Store a switching order")
                         .addQueryParameter("requestId", RouteContext.REQUEST_ID_DESCRIPTION)
                         .acceptBody(OrderRequest.CreateOrder.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON)
@@ -99,6 +100,17 @@ final class OrderRoutes {
                         "",
                         "Cancel or reject an order, and cancel those that wait for it",
                         OrderRequest.CancelOrder.class));
+    }
+
+    private CompletableFuture<Content> listOrders(Exchange exchange) {
+        boolean needsApproval = exchange.parseEnumParameter("awaiting", Awaited.class) == Awaited.APPROVAL;
+        return context.readState(
+                exchange,
+                state -> state.getOrders().getOrders().stream()
+                        .filter(order ->
+                                !needsApproval || (order.state().isActive() && OrderRules.awaitsApproval(state, order)))
+                        .map(SwitchingOrder::withoutSteps)
+                        .toList());
     }
 
     private Route defineRequest(HttpMethod method, String suffix, String summary, Class<? extends OrderRequest> type) {
