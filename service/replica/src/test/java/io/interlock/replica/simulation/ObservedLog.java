@@ -1,7 +1,9 @@
 package io.interlock.replica.simulation;
 
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.replica.commit.EncodedEntry;
+import io.interlock.replica.peer.PeerMessage;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationStatus;
@@ -32,7 +34,7 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     @Override
     public void append(long term, byte[] payload) {
         notifyObservers(payload, (observer, entry) -> observer.onAppend(process.getHost(), entry));
-        if (process.isAlive()) {
+        if (process.isAlive() && observers.stream().noneMatch(observer -> observer.dropsAppends(process.getHost()))) {
             log.append(term, payload);
         }
     }
@@ -58,7 +60,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
 
     @Override
     public void sendMessage(String replicaId, byte[] payload) {
-        log.sendMessage(replicaId, payload);
+        if (observers.stream()
+                .noneMatch(observer ->
+                        observer.dropsMessage(replicaId, () -> BinaryCodec.decode(payload, PeerMessage.class)))) {
+            log.sendMessage(replicaId, payload);
+        }
     }
 
     @Override

@@ -22,6 +22,8 @@ import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.replica.ReplicaService;
+import io.interlock.replica.peer.PeerMessage;
+import io.interlock.replica.simulation.LogObserver;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.replication.consensus.ReplicatedLogs;
@@ -30,8 +32,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Executions that each break a simpler design. The promise checkers of the cluster run throughout. */
@@ -190,6 +195,62 @@ class ScriptedExecutionTest {
         cluster.runForMs(2_010);
 
         assertRefused(submitClose("A.SPARE", false), ReasonCode.POSITION_UNKNOWN);
+    }
+
+    @Test
+    void boundOlderThanTheLastLoggedTermCountsAsNone() {
+        String permitId = submitClose("A.SPARE", false).permitId();
+        cluster.runForMs(500);
+        long firstTerm = group.getLeader().getService().getStatus().term();
+        group.addObserver(new LogObserver() {
+            @Override
+            public boolean dropsMessage(String receiverId, Supplier<PeerMessage> message) {
+                return message.get() instanceof PeerMessage.ClockResponse response && response.term() == firstTerm + 1;
+            }
+        });
+        group.runOnLeaderCommit(entry -> entry.content() instanceof EntryContent.NewTerm, SimulatedReplica::cutPower);
+
+        group.getLeader().cutPower();
+        cluster.runForMs(3_000);
+
+        assertRefused(dispatchPermit(permitId), ReasonCode.PERMIT_EXPIRED);
+    }
+
+    @Test
+    void boundOfATermThatJumpedAndLoggedNothingIsNotContinued() {
+        String permitId = submitClose("A.SPARE", false).permitId();
+        SimulatedReplica jumper = group.getFollowers().getFirst();
+        long jumpTerm = group.getLeader().getService().getStatus().term() + 1;
+        Set<String> receiversOfJumpedClock = new HashSet<>();
+        group.addObserver(new LogObserver() {
+            @Override
+            public boolean dropsAppends(String replicaId) {
+                return replicaId.equals(jumper.getId());
+            }
+
+            @Override
+            public boolean dropsMessage(String receiverId, Supplier<PeerMessage> message) {
+                if (!(message.get() instanceof PeerMessage.ClockResponse response)) {
+                    return false;
+                }
+                if (response.term() == jumpTerm) {
+                    receiversOfJumpedClock.add(receiverId);
+                }
+                return receiverId.equals(jumper.getId());
+            }
+        });
+        jumper.cutPower();
+        jumper.start();
+        cluster.runForMs(1_000);
+
+        var unused = group.getLeader().getService().transferLeadership(jumper.getId());
+        cluster.runForMs(200);
+        assertThat(jumper.getCount("interlock.log.time.jumps")).isOne();
+        assertThat(receiversOfJumpedClock).hasSize(group.getReplicas().size() - 1);
+        jumper.cutPower();
+        cluster.runForMs(500);
+
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
     }
 
     @Test
