@@ -54,6 +54,7 @@ class SiteFailoverTest {
     })
     void answersEachRequestInTimeAfterACutOff(Fault fault, int maxLinkDelayMs, double lossRate, int limitMs) {
         List<Trial> trials = LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
                 .mapToObj(seed -> runTrial(seed, fault, maxLinkDelayMs, lossRate))
                 .toList();
         long[] slowestAnswersMs =

@@ -44,6 +44,15 @@ class FastTakeoverTest {
     }
 
     @Test
+    void keepsTheShortTimeoutForAProcessThatReconnects() {
+        SimulatedLogCluster cluster = startCluster(1, 3);
+        cluster.pauseReplica(cluster.listFollowers().getFirst(), 3_000);
+        cluster.runForMs(3_300);
+
+        assertThat(measureGapMs(cluster, LeaderFault.PAUSE)).isLessThanOrEqualTo(16);
+    }
+
+    @Test
     void stopsElectingOnceTheTimeoutCoversThePausesOfTheHosts() {
         SimulatedLogCluster cluster = startCluster(1, 3);
 

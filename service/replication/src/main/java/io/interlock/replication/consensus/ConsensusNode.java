@@ -240,9 +240,8 @@ final class ConsensusNode implements PeerListener {
     @Override
     public void onPayload(Peer peer, PayloadKind kind, ChunkedPayload payload) {
         if (kind == PayloadKind.SNAPSHOT) {
-            if (!application.isInstalling()) {
-                snapshots.receiveSnapshot(payload, this::installSnapshot);
-            }
+            snapshots.receiveSnapshot(payload);
+            storeWaitingSnapshot();
         } else if (application.getBacklogBytes() < MAX_BACKLOG_BYTES + ReplicatedLog.MAX_PAYLOAD_BYTES) {
             application.deliverMessage(peer.getMemberId().replicaId(), payload);
         }
@@ -326,6 +325,12 @@ final class ConsensusNode implements PeerListener {
         }
     }
 
+    private void storeWaitingSnapshot() {
+        if (!application.isInstalling()) {
+            snapshots.storeWaitingSnapshot(this::installSnapshot);
+        }
+    }
+
     private void installSnapshot(Snapshot snapshot) {
         if (raft.installSnapshot(snapshot)) {
             LOGGER.info("{} installs the snapshot at index {}", raft.getSelf(), snapshot.index());
@@ -344,6 +349,7 @@ final class ConsensusNode implements PeerListener {
         backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);
         elections.onTick();
         readIndexes.onTick();
+        storeWaitingSnapshot();
         application.probeLoop();
         if (leadership != null) {
             leadership.onTick(snapshots, application);

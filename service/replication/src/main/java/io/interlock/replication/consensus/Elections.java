@@ -11,6 +11,7 @@ import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -49,8 +50,11 @@ final class Elections {
 
     private @Nullable Candidate supportedCandidate;
 
-    /** The sender of the latest request for a real vote. */
-    private @Nullable Candidate lastCandidate;
+    /** By peer, the term of its latest request for a real vote. */
+    private final Map<MemberId, Integer> candidacyTermByPeer = new HashMap<>();
+
+    /** Whether so many voters lost the leader before this one that one of them may be a candidate already. */
+    private boolean isLate;
 
     private int lostLeaderTerm;
     private @Nullable EarlyVote unsentEarlyVote;
@@ -134,6 +138,7 @@ final class Elections {
 
     void onLeaderContact() {
         preVoteByPeer.clear();
+        candidacyTermByPeer.clear();
         isLeaderImpaired = false;
         campaign = null;
         silentLeaderTicks = 0;
@@ -150,6 +155,7 @@ final class Elections {
         // These count as no grants, because their senders may support another candidate by now.
         Map<Peer, RequestVote> earlierRequests = new LinkedHashMap<>(preVoteByPeer);
         preVoteByPeer.clear();
+        isLate = earlierRequests.size() > 1;
         requestPreVotes();
         // This replica refused them only because it still had a leader.
         earlierRequests.forEach((peer, request) -> {
@@ -185,7 +191,7 @@ final class Elections {
         if (request.kind() == VoteKind.PRE_VOTE) {
             recordPreVoteRequest(candidate, request);
         } else {
-            lastCandidate = requester;
+            candidacyTermByPeer.put(candidate.getMemberId(), request.term());
             if (request.term() > previousTerm && raft.getMembership().contains(candidate.getMemberId())) {
                 // The candidate's heartbeats end this term anyway, so a refusal for a leader that has resumed gains
                 // nothing.
@@ -223,17 +229,22 @@ final class Elections {
     private void recordPreVoteRequest(Peer candidate, RequestVote request) {
         preVoteByPeer.keySet().removeIf(peer -> !peer.isOpen());
         preVoteByPeer.put(candidate, request);
-        if (lastCandidate != null
-                && lastCandidate.member().equals(candidate.getMemberId())
-                && lastCandidate.request().term() == raft.getTerm()
-                && request.term() > raft.getTerm()
+        if (request.term() > raft.getTerm()
                 && raft.getLeader() == null
-                && !raft.isCandidate()) {
-            // The election for which this replica backs off has failed.
-            lastCandidate = null;
-            backoffTicks = 0;
-            requestPreVotes();
+                && !raft.isCandidate()
+                && candidacyTermByPeer.remove(candidate.getMemberId(), raft.getTerm())) {
+            restartCampaign();
         }
+    }
+
+    /** Ends the backoff for an election that has failed. After the first one, priorities apply again. */
+    private void restartCampaign() {
+        if (raft.getTerm() == lostLeaderTerm + 1) {
+            leaderlessTicks = 0;
+            isLate = false;
+        }
+        backoffTicks = 0;
+        requestPreVotes();
     }
 
     /** This replica and the candidate are a majority that has lost the leader. More voters could split their votes. */
@@ -288,20 +299,27 @@ final class Elections {
             advanceCampaign(request);
         } else if (!vote.isPreVote()) {
             refusingVoters.add(voter);
-            abandonLostElection(request);
+        }
+        if (!vote.isPreVote() && raft.isCandidate() && hasElectionFailed(request.term())) {
+            restartCampaign();
         }
     }
 
     /**
-     * A candidate loses without a rival if its voters have meanwhile accepted entries from a leader that resumed. Its next
-     * pre-vote request tells them to campaign without their backoff.
+     * Returns whether no candidate of {@code term} can win: the votes are split, or the voters have accepted more entries from
+     * a leader that resumed. The next pre-vote request of this candidate tells them to campaign without their backoff.
      */
-    private void abandonLostElection(RequestVote request) {
-        boolean hasRival = lastCandidate != null && lastCandidate.request().term() >= request.term();
-        if (!hasRival && !quorums.isQuorum(peer -> peer.hasRecentInput() && !refusingVoters.contains(peer))) {
-            backoffTicks = 0;
-            requestPreVotes();
-        }
+    private boolean hasElectionFailed(int term) {
+        long rivalVoteLimit = quorums.listConnectedVoters().stream()
+                .filter(voter -> voter.hasRecentInput() && !grantingVoters.contains(voter))
+                .count();
+        boolean canRivalWin = candidacyTermByPeer.containsValue(term)
+                && rivalVoteLimit
+                        >= Quorums.computeMajoritySize(
+                                raft.getMembership().voters().size());
+        return !refusingVoters.isEmpty()
+                && !canRivalWin
+                && !quorums.isQuorum(voter -> voter.hasRecentInput() && !refusingVoters.contains(voter));
     }
 
     void onStartElection(Peer sender, StartElection request) {
@@ -395,7 +413,7 @@ final class Elections {
 
     /** Returns whether every voter that can campaign, and a majority, has lost the leader and would grant {@code request}. */
     private boolean outranksAllVoters(RequestVote request) {
-        if (request.kind() != VoteKind.PRE_VOTE || leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
+        if (request.kind() != VoteKind.PRE_VOTE || isLate || leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
             return false;
         }
         Candidate self = new Candidate(raft.getSelf(), request);

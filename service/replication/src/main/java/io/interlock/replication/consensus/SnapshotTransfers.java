@@ -9,6 +9,7 @@ import io.interlock.replication.storage.SnapshotStore;
 import io.interlock.replication.storage.StorageTask;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,7 @@ final class SnapshotTransfers {
     private final Consumer<StorageTask> background;
     private long storedIndex;
     private boolean isReceiving;
+    private @Nullable ChunkedPayload waitingPayload;
 
     SnapshotTransfers(
             SnapshotStore store,
@@ -61,11 +63,18 @@ final class SnapshotTransfers {
         });
     }
 
-    /** Passes the snapshot in {@code payload} to {@code installer} once it is durable, unless another is being stored. */
-    void receiveSnapshot(ChunkedPayload payload, Consumer<Snapshot> installer) {
-        if (isReceiving) {
+    /** Keeps only the latest snapshot that waits. Dropping it would leave the follower behind until the leader's retry. */
+    void receiveSnapshot(ChunkedPayload payload) {
+        waitingPayload = payload;
+    }
+
+    /** Passes the waiting snapshot to {@code installer} once it is durable, unless another is being stored. */
+    void storeWaitingSnapshot(Consumer<Snapshot> installer) {
+        ChunkedPayload payload = waitingPayload;
+        if (payload == null || isReceiving) {
             return;
         }
+        waitingPayload = null;
         isReceiving = true;
         background.accept(() -> {
             Snapshot snapshot = SnapshotStore.decodeSnapshot("the leader's snapshot", payload.joinChunks());

@@ -43,7 +43,7 @@ public final class Peer {
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
-    private final SilenceDetector silence = new SilenceDetector();
+    private final SilenceDetector silence;
     /** The peer's own {@code peers} entry, which may name another host. */
     private final String configuredAddress;
 
@@ -63,7 +63,8 @@ public final class Peer {
     private long receivedSequence;
     private long deliveredSequence;
 
-    Peer(String replicaId, PeerFrame.Hello hello, EventLoop loop) {
+    Peer(String replicaId, PeerFrame.Hello hello, EventLoop loop, SilenceDetector silence) {
+        this.silence = silence;
         this.memberId = new MemberId(replicaId, hello.diskId());
         this.configuredAddress = hello.address();
         this.bootNonce = hello.bootNonce();
@@ -212,6 +213,9 @@ public final class Peer {
 
     /** The pauses of a process that warms up say nothing about its later ones, so neither side observes them. */
     void onFastTick(boolean isWarmingUp) {
+        if (!hasState) {
+            return;
+        }
         TakeoverState takeover = state.takeover();
         if (takeover == null || takeover.isWarmingUp() || isWarmingUp) {
             silence.restartObservation();

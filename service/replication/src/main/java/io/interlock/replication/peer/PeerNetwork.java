@@ -31,6 +31,8 @@ public final class PeerNetwork {
     static final Framing FRAMING = Framing.ofLengthPrefix(4 << 20);
     private static final int UNREGISTERED_HOST_DIAL_COUNT = 5;
 
+    private record ObservedProcess(long bootNonce, SilenceDetector detector) {}
+
     private record DialTarget(String replicaId, String address, PeerFrame.Channel channel) {}
 
     private final ReplicationSettings settings;
@@ -42,6 +44,10 @@ public final class PeerNetwork {
     private final PeerListener listener;
     private final IncarnationFilter incarnations;
     private final Map<String, Peer> peers = new TreeMap<>();
+
+    /** By replica id. What is known about the pauses of a process outlasts its session. */
+    private final Map<String, ObservedProcess> observedProcesses = new HashMap<>();
+
     private final List<PeerConnection> connections = new ArrayList<>();
     private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
     private final Map<String, String> loggedFailures = new HashMap<>();
@@ -213,7 +219,8 @@ public final class PeerNetwork {
             }
             closePeer(previous, "the peer has restarted or was replaced");
         }
-        Peer peer = peers.computeIfAbsent(replicaId, id -> new Peer(id, hello, loop));
+        Peer peer = peers.computeIfAbsent(
+                replicaId, id -> new Peer(id, hello, loop, acquireDetector(id, hello.bootNonce())));
         if (dialedAddress != null) {
             peer.confirmAddress(dialedAddress);
         }
@@ -224,6 +231,15 @@ public final class PeerNetwork {
             listener.onPeerOpen(peer);
         }
         return peer;
+    }
+
+    private SilenceDetector acquireDetector(String replicaId, long peerBootNonce) {
+        return observedProcesses
+                .merge(
+                        replicaId,
+                        new ObservedProcess(peerBootNonce, new SilenceDetector()),
+                        (known, other) -> known.bootNonce() == peerBootNonce ? known : other)
+                .detector();
     }
 
     /** A member's configured address counts only after a dial, because a new host may name that of its predecessor. */

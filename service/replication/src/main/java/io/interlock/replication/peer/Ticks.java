@@ -24,7 +24,7 @@ public final class Ticks {
     /** How long a gap between the keepalives of a peer raises the timeout for its silence. */
     public static final int GAP_WINDOW_FAST_TICKS = 30_000;
 
-    /** How long a new session is observed before that timeout can fall below {@code leaderTimeoutMs}. */
+    /** How long a new process is observed before that timeout can fall below {@code leaderTimeoutMs}. */
     public static final int GAP_OBSERVATION_FAST_TICKS = 1_000;
 
     /** How long a leader hears no quorum before it tells its followers, and stops sending entries. */
