@@ -41,6 +41,7 @@ class ParallelRefusalsTest {
     private final List<String> committedKeys = new ArrayList<>();
     private SimulatedReplica leader;
     private SimulatedReplica follower;
+    private long floodRefusalCount;
 
     @BeforeEach
     void floodLeader() {
@@ -50,6 +51,7 @@ class ParallelRefusalsTest {
         submitClosings(
                 IntStream.range(0, 2_000).mapToObj(index -> "flood" + index).toArray(String[]::new));
         advanceTime(1_100);
+        floodRefusalCount = leader.getCount("interlock.parallel.refusals");
         group.addObserver(new LogObserver() {
             @Override
             public void onCommit(String replicaId, LogEntry entry) {
@@ -167,6 +169,18 @@ class ParallelRefusalsTest {
         assertThat(countParallelRefusals()).isZero();
     }
 
+    @Test
+    void startsDelegatingWithinABurst() {
+        advanceTime(2_100);
+
+        submitClosings(IntStream.range(0, 200)
+                        .mapToObj(index -> "burst" + index)
+                        .toArray(String[]::new))
+                .forEach(this::awaitDecision);
+
+        assertThat(countParallelRefusals()).isGreaterThan(100);
+    }
+
     private List<CompletableFuture<Resource>> submitClosings(String... keys) {
         return Stream.of(keys)
                 .map(key -> submitCommand(leader, key, Action.CLOSE))
@@ -183,7 +197,7 @@ class ParallelRefusalsTest {
     }
 
     private long countParallelRefusals() {
-        return leader.getCount("interlock.parallel.refusals");
+        return leader.getCount("interlock.parallel.refusals") - floodRefusalCount;
     }
 
     private void advanceTime(long durationMs) {

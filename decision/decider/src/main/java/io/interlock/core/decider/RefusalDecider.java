@@ -47,6 +47,7 @@ public final class RefusalDecider {
             EntryContent.Answer answer = SearchAttempt.FIRST.runCheck(
                     workspace,
                     () -> workspace.runPreliminaryCheck(() -> RequestRouter.answerRequest(context, submission)));
+            StateQueries.prepareSupports(predecessor, answer);
             return answer != null && isRefusal(answer.receipt())
                     ? new LogEntry(tick.term(), tick.predecessorVersion(), tick.logTimeMs(), tick.wallTimeMs(), answer)
                     : tick;

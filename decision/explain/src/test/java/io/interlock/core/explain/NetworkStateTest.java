@@ -78,7 +78,8 @@ class NetworkStateTest {
     void retainsOnlyAValueThatWasLostAfterTheCheckAndIsNotContradicted() {
         RetainedReadings retained = state.getRetainedReadings();
         for (Reading report : List.of(Reading.CLOSED, Reading.FAULTY)) {
-            retained.recordChange(0, Reading.OPEN, Reading.STALE, 5);
+            state.setReading(0, Reading.OPEN);
+            state.changeReading(0, Reading.STALE, 5);
             retained.recordReport(0, Reading.OPEN);
             retained.recordReport(0, Reading.BAD_QUALITY);
             assertThat(retained.findReading(0, 4)).isEqualTo(Reading.OPEN);

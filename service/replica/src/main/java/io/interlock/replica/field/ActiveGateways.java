@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.AlarmCode;
-import io.interlock.core.api.PermitState;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
@@ -133,9 +132,9 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
 
     @Override
     public boolean hasDispatchedPermit(String station) {
-        return sequencer.getSpeculativeState().getOutstandingPermits().stream()
-                .anyMatch(permit -> permit.state() == PermitState.DISPATCHED
-                        && permit.station().equals(station));
+        InterlockState state = sequencer.getSpeculativeState();
+        int index = state.getModel().getStations().findIndex(station);
+        return index != IdIndex.ABSENT && state.getTables().permits().hasDispatchedPermit(index);
     }
 
     @Override

@@ -19,12 +19,12 @@ import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +49,10 @@ public final class StatusTracker implements CommitListener {
     /** After an outage of the cluster all replicas are starting, so a load balancer has no better one to choose. */
     private volatile boolean hasSeenOutage;
 
-    /** The status in each station's last event. Other changes of a link wait for the periodic summary. */
-    private final Map<String, StationLink.Status> statusByStation = new HashMap<>();
+    /** Follows each event of a link. Its other changes wait for the periodic summary. */
+    private final Set<String> freshStations = new HashSet<>();
 
-    private boolean hasFieldChanged;
+    private boolean hasModelChanged;
 
     /** The last entry was created no earlier than {@code createdNs} on the local clock. */
     private record StateAge(
@@ -84,33 +84,47 @@ public final class StatusTracker implements CommitListener {
 
     @Override
     public void onCommit(long networkVersion, Effects effects) {
-        if (effects.modelChanged()) {
-            invalidateFieldSummary();
-        }
+        hasModelChanged |= effects.modelChanged();
         for (Event event : effects.events()) {
             if (event.resource() instanceof StationLink link) {
-                hasFieldChanged |= statusByStation.put(link.station(), link.status()) != link.status();
+                trackLink(link);
             }
         }
     }
 
     @Override
     public void onSnapshotInstalled(long networkVersion) {
-        invalidateFieldSummary();
+        hasModelChanged = true;
         publishChanges();
     }
 
     /** Call on the thread of the committed state, after entries were applied. */
     public void publishChanges() {
-        if (hasFieldChanged) {
+        if (hasModelChanged) {
             publishFieldSummary();
+        } else if (freshStations.size() != fieldSummary.freshStationCount()) {
+            FieldSummary previous = fieldSummary;
+            replaceFieldSummary(new FieldSummary(
+                    previous.stationCount(),
+                    freshStations.size(),
+                    previous.redundantStationCount(),
+                    previous.maxStationAgeMs(),
+                    previous.inDoubtCount()));
         }
         publishStateSummary();
     }
 
-    private void invalidateFieldSummary() {
-        hasFieldChanged = true;
-        statusByStation.clear();
+    private void trackLink(StationLink link) {
+        if (link.status() == StationLink.Status.FRESH) {
+            freshStations.add(link.station());
+        } else {
+            freshStations.remove(link.station());
+        }
+    }
+
+    private void replaceFieldSummary(FieldSummary next) {
+        metrics.stationLosses().increment(Math.max(0, fieldSummary.freshStationCount() - next.freshStationCount()));
+        fieldSummary = next;
     }
 
     /** Call after the committed version has changed, or a bound on log time was learned. Thread-safe. */
@@ -136,13 +150,14 @@ public final class StatusTracker implements CommitListener {
     /** Call on the thread of the committed state. The cost is linear in stations and dispatched commands. */
     public void publishFieldSummary() {
         InterlockState state = committed.getState();
-        hasFieldChanged = false;
+        hasModelChanged = false;
         if (state.isBootstrapped()) {
             List<StationLink> links = state.getStationLinks();
-            int previousFreshCount = fieldSummary.freshStationCount();
-            fieldSummary = new FieldSummary(
+            freshStations.clear();
+            links.forEach(this::trackLink);
+            replaceFieldSummary(new FieldSummary(
                     links.size(),
-                    StationLink.countFresh(links),
+                    freshStations.size(),
                     links.stream().filter(link -> link.gateways().size() > 1).count(),
                     links.stream()
                             .mapToLong(link -> Objects.requireNonNullElse(link.ageMs(), 0L))
@@ -151,8 +166,7 @@ public final class StatusTracker implements CommitListener {
                     state.getUnresolvedCommands().stream()
                             .map(command -> state.findOutstandingPermit(command.permitId()))
                             .filter(permit -> permit != null && permit.state() == PermitState.IN_DOUBT)
-                            .count());
-            metrics.stationLosses().increment(Math.max(0, previousFreshCount - fieldSummary.freshStationCount()));
+                            .count()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.interlock.replica.sequencer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Receipt;
@@ -28,9 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DelegatedCommands {
     /** Fewer refusals in an interval do not repay the hand-offs that delegation adds to each permit. */
-    private static final int MIN_REFUSALS_PER_INTERVAL = 1_000;
+    private static final int MIN_REFUSALS_PER_INTERVAL = 50;
 
-    private static final long INTERVAL_NS = SECONDS.toNanos(1);
+    /** Short, because a burst lasts one second. */
+    private static final long INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    private static final long ENABLED_DURATION_NS = SECONDS.toNanos(2);
 
     /** The log waits for each delegated command, so a worker with this backlog gets none. */
     private static final int MAX_PENDING_COMMANDS = 32;
@@ -51,7 +55,7 @@ final class DelegatedCommands {
     private final Queue<Delegation> delegations = new ArrayDeque<>();
 
     private final List<RefusalWorker> workers;
-    private boolean isEnabled;
+    private long enabledUntilNs;
     private long intervalStartNs;
     private int refusalCount;
 
@@ -68,34 +72,34 @@ final class DelegatedCommands {
         this.pipeline = pipeline;
         this.speculative = speculative;
         intervalStartNs = context.getLoop().getMonotonicTimeNs();
+        enabledUntilNs = intervalStartNs;
         workers = context.environment().refusalThreads().stream()
                 .map(thread -> new RefusalWorker(context, contexts, thread, passScheduler))
                 .toList();
     }
 
-    /** Starts or stops delegating at the end of an interval. Call it periodically. */
-    void finishInterval() {
-        long nowNs = context.getLoop().getMonotonicTimeNs();
-        if (nowNs - intervalStartNs < INTERVAL_NS) {
+    boolean isEnabled() {
+        return !workers.isEmpty() && context.getLoop().getMonotonicTimeNs() - enabledUntilNs < 0;
+    }
+
+    /** Takes the {@code receipt} of each decided request. */
+    void countRefusal(Receipt receipt) {
+        if (!RefusalDecider.isRefusal(receipt)) {
             return;
         }
-        isEnabled = refusalCount >= MIN_REFUSALS_PER_INTERVAL && !workers.isEmpty();
-        intervalStartNs = nowNs;
-        refusalCount = 0;
-    }
-
-    boolean isEnabled() {
-        return isEnabled;
-    }
-
-    /** Takes the {@code receipt} of each request that the state thread has decided. */
-    void countRefusal(Receipt receipt) {
-        refusalCount += RefusalDecider.isRefusal(receipt) ? 1 : 0;
+        long nowNs = context.getLoop().getMonotonicTimeNs();
+        if (nowNs - intervalStartNs >= INTERVAL_NS) {
+            intervalStartNs = nowNs;
+            refusalCount = 0;
+        }
+        if (++refusalCount >= MIN_REFUSALS_PER_INTERVAL) {
+            enabledUntilNs = nowNs + ENABLED_DURATION_NS;
+        }
     }
 
     /** Returns whether {@link #tryDelegate} can succeed for {@code request}. */
     boolean canDelegate(QueuedRequest request) {
-        return isEnabled && RefusalDecider.isEligible(request.submission().request());
+        return isEnabled() && RefusalDecider.isEligible(request.submission().request());
     }
 
     /**
@@ -172,7 +176,7 @@ final class DelegatedCommands {
 
     private void handleCommit(QueuedRequest request, AppliedEntry applied) {
         if (applied.entry().content() instanceof EntryContent.Answer answer) {
-            refusalCount++;
+            countRefusal(answer.receipt());
             context.metrics().parallelRefusals().increment();
             // The committed state has the entry, but may not have applied it yet.
             speculative.getRecords().addRecords(applied.successor().getNumber(), applied.effects());

@@ -206,7 +206,6 @@ public final class Sequencer {
     public void advanceTime() {
         speculative.advanceTime();
         pipeline.appendOpenBatch();
-        delegatedCommands.finishInterval();
     }
 
     /** Passes the effects of each entry to {@code listener} at its commit, in order with the other commit actions. */

@@ -172,7 +172,6 @@ final class StormTraffic {
     }
 
     private void setReading(int point, Reading reading) {
-        state.getRetainedReadings().recordChange(point, state.getReading(point), reading, version + 1);
-        state.setReading(point, reading);
+        state.changeReading(point, reading, version + 1);
     }
 }

@@ -145,11 +145,7 @@ record Trace(GridModel model, List<Event> events) {
         }
 
         private static Change createReadingChange(int point, Reading reading, long version) {
-            return new Change(state -> {
-                Reading previous = state.getReading(point);
-                state.setReading(point, reading);
-                state.getRetainedReadings().recordChange(point, previous, reading, version);
-            });
+            return new Change(state -> state.changeReading(point, reading, version));
         }
 
         private static Command parseCommand(String[] words) {

@@ -101,8 +101,7 @@ public final class Scenario {
         readings.put(point, reading);
         oracleState.setReading(point, classifyReading(reading));
         int index = model.getPoints().requireIndex(point);
-        state.getRetainedReadings().recordChange(index, state.getReading(index), reading, ++version);
-        state.setReading(index, reading);
+        state.changeReading(index, reading, ++version);
         return this;
     }
 

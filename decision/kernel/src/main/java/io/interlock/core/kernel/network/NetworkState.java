@@ -127,7 +127,13 @@ public class NetworkState {
         updatePoint(point);
     }
 
-    /** Returns the table that the owner of this state updates with each {@link #setReading} from the field. */
+    /** Sets a {@code reading} that the log entry {@code version} has changed, and updates the {@link RetainedReadings}. */
+    public final void changeReading(int point, Reading reading, long version) {
+        retainedReadings.recordChange(point, getReading(point), reading, version);
+        setReading(point, reading);
+    }
+
+    /** Returns the table to which the owner of this state adds each report from the field. */
     public final RetainedReadings getRetainedReadings() {
         return retainedReadings;
     }
@@ -154,6 +160,16 @@ public class NetworkState {
         commands.add(outstanding);
         commands.sort(Comparator.comparing(OutstandingCommand::permitId));
         setOutstanding(device, commands);
+    }
+
+    /** Moves the end of a permit's operating window. That only orders conflicts, so no index needs a change in the log. */
+    public final void setWindowEnd(int device, String permitId, long windowEndMs) {
+        List<OutstandingCommand> commands = new ArrayList<>(getOutstanding(device));
+        commands.replaceAll(permit -> permit.permitId().equals(permitId)
+                ? new OutstandingCommand(
+                        permitId, permit.holder(), permit.command(), permit.phase(), permit.checkVersion(), windowEndMs)
+                : permit);
+        pages.outstandingByDevice().put(device, commands);
     }
 
     public final void removeOutstanding(int device, String permitId) {

@@ -30,11 +30,11 @@ public final class RetainedReadings {
     }
 
     /** Records that the effective reading of {@code point} changed at {@code version}. */
-    public void recordChange(int point, Reading previous, Reading reading, long version) {
+    void recordChange(int point, Reading previous, Reading reading, long version) {
         if (!reading.isUnknown() || indicatesChange(reading)) {
             entries.set(point, 0);
         } else if (!previous.isUnknown()) {
-            addEntry(new RetainedReading(point, previous, version));
+            entries.set(point, encodeEntry(previous, version));
         }
     }
 
@@ -48,10 +48,12 @@ public final class RetainedReadings {
     }
 
     @SuppressWarnings("EnumOrdinal") // It is never stored.
+    private static long encodeEntry(Reading reading, long lossVersion) {
+        return (lossVersion << Byte.SIZE) + reading.ordinal() + 1;
+    }
+
     public void addEntry(RetainedReading entry) {
-        entries.set(
-                entry.point(),
-                (entry.lossVersion() << Byte.SIZE) + entry.reading().ordinal() + 1);
+        entries.set(entry.point(), encodeEntry(entry.reading(), entry.lossVersion()));
         listener.accept(entry.point());
     }
 

@@ -179,9 +179,7 @@ final class RandomNetwork {
     }
 
     private void setReading(int point, Reading reading) {
-        Reading previous = state.getReading(point);
-        state.setReading(point, reading);
-        state.getRetainedReadings().recordChange(point, previous, reading, version);
+        state.changeReading(point, reading, version);
     }
 
     private GridModel createModel() {

@@ -72,6 +72,11 @@ public final class Workspace {
         return traversal.getGraphs().getContraction(state);
     }
 
+    /** Builds or updates the index of earths now, instead of in the next search. */
+    public void updateEarthIndex() {
+        var unused = earthIndex.countClosedEarths();
+    }
+
     public long getStepCount() {
         return meter.getStepCount();
     }

@@ -64,8 +64,9 @@ public final class TopologyState extends NetworkState {
         return kernel == null ? new TopologyState(version) : version.takeSpareContext();
     }
 
-    /** Builds or updates the indexes that the texts of a check use. It may exceed the limit of the work meter. */
-    public void updateTextIndexes() {
+    /** Builds or updates the indexes that the searches and texts of a check use. It may exceed the limit of the work meter. */
+    public void updateSearchIndexes() {
+        getWorkspace().updateEarthIndex();
         var unused = overdueIndex.hasDevices();
         if (getModel().getSwitchCount() > 0) {
             colorLocally(0, false);

@@ -4,12 +4,16 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Applies a model update to the verifications of addresses. */
 final class VerificationMigration {
     /** From this format level on, the points of an empty bay need a new verification once it has equipment. */
     private static final int EMPTY_BAY_LEVEL = 5;
+
+    /** From this format level on, an activation visits only the stations whose points it changes. */
+    private static final int CHANGED_STATIONS_LEVEL = 5;
 
     private VerificationMigration() {}
 
@@ -27,8 +31,14 @@ final class VerificationMigration {
                     || (transaction.getFormatLevel() >= EMPTY_BAY_LEVEL
                             && migration.getGainedEquipment().containsKey(previousPoint));
         };
-        for (AddressEvidence evidence : supervision.evidence.values()) {
-            String station = evidence.station();
+        Set<String> stations = transaction.getFormatLevel() < CHANGED_STATIONS_LEVEL
+                ? supervision.evidence.keySet()
+                : migration.getChangedStations();
+        for (String station : stations) {
+            AddressEvidence evidence = supervision.evidence.get(station);
+            if (evidence == null) {
+                continue;
+            }
             supervision.replaceEvidence(evidence.withoutAttestations(isMoved), next, transaction);
             if (supervision.getAwaitedCommands(station, transaction.getLogTimeMs()).stream()
                     .map(AwaitedCommand::device)

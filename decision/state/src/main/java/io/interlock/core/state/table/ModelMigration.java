@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ public final class ModelMigration {
     private final IntList newPoints;
     private final IntList changedPoints;
     private final BitSet stationsWithNewPoints = new BitSet();
+    private final SortedSet<String> changedStations = new TreeSet<>();
     private final NetworkTables blankTables;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
@@ -73,6 +77,15 @@ public final class ModelMigration {
         compareLocations(previous.getGrid(), new PointLocations(previous, next));
         changedPoints =
                 IntImmutableList.toList(IntStream.range(0, nextPoints.length).filter(point -> !isSameEquipment(point)));
+        IntStream.concat(
+                        changedPoints.intStream(),
+                        gainedEquipmentByPoint.keySet().intStream())
+                .forEach(point -> changedStations.add(previous.getGrid()
+                        .getStations()
+                        .getId(previous.getGrid().getPointStation(point))));
+        stationsWithNewPoints.stream()
+                .forEach(station ->
+                        changedStations.add(next.getGrid().getStations().getId(station)));
         lostEquipmentByPoint.forEach((point, lost) -> equipment
                 .listTerminalSections(point)
                 .intStream()
@@ -179,6 +192,11 @@ public final class ModelMigration {
     /** Returns the points of the previous model for which {@link #isSameEquipment} is false, in ascending order. */
     public IntList getChangedPoints() {
         return changedPoints;
+    }
+
+    /** Returns the ids of the stations with a point that is changed or new, or gains equipment. */
+    public SortedSet<String> getChangedStations() {
+        return Collections.unmodifiableSortedSet(changedStations);
     }
 
     /** Returns the points of the next model without an equal point in the previous one. */

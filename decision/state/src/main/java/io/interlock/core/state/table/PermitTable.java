@@ -207,16 +207,21 @@ public final class PermitTable {
         return all.stream().filter(TrackedPermit::isInField).toList();
     }
 
+    /** Returns whether a permit of {@code station} is in the state DISPATCHED. */
+    public boolean hasDispatchedPermit(int station) {
+        return getDevicesInField(station)
+                .intStream()
+                .mapToObj(this::getPermitsInField)
+                .flatMap(List::stream)
+                .anyMatch(tracked -> tracked.getPermit().state() == PermitState.DISPATCHED);
+    }
+
     public IntList getDevicesInField(int station) {
         return requireNonNullElse(devicesInField.get(station), IntList.of());
     }
 
     public Command getCommand(Permit permit) {
-        return toCommand(model.getPoints().requireIndex(permit.device()), permit);
-    }
-
-    private static Command toCommand(int device, Permit permit) {
-        return new Command(device, permit.action(), permit.synchronize());
+        return new Command(model.getPoints().requireIndex(permit.device()), permit.action(), permit.synchronize());
     }
 
     /** Applies a decision that issued, dispatched or voided a permit. */
@@ -398,7 +403,7 @@ public final class PermitTable {
             for (TrackedPermit tracked : getPermitsInField(device)) {
                 TrackedPermit restarted = tracked.restartTimer(logTimeMs, unprovenMs);
                 putPermit(device, restarted);
-                grid.getTopology().putOutstanding(restarted.toOutstanding(toCommand(device, tracked.getPermit())));
+                grid.getTopology().setWindowEnd(device, tracked.getPermit().id(), restarted.getWindowEndMs());
             }
         });
     }

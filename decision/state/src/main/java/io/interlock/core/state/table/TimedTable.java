@@ -2,12 +2,14 @@ package io.interlock.core.state.table;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.OrderedPMap;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePSet;
 
@@ -17,8 +19,12 @@ public final class TimedTable<T> {
 
     private final Function<T, String> idFunction;
     private final ToLongFunction<T> dueTimeFunction;
-    private OrderedPMap<String, T> values = OrderedPMap.empty();
+    private PMap<String, Row<T>> rows = HashTreePMap.empty();
     private PSortedSet<Timer> timers = TreePSet.empty();
+
+    private long insertionCount;
+
+    private record Row<T>(T value, long insertionIndex, long dueMs) {}
 
     private record Timer(long dueMs, String id) implements Comparable<Timer> {
         @Override
@@ -35,43 +41,48 @@ public final class TimedTable<T> {
 
     public TimedTable<T> copy() {
         TimedTable<T> copy = new TimedTable<>(idFunction, dueTimeFunction);
-        copy.values = values;
+        copy.rows = rows;
+        copy.insertionCount = insertionCount;
         copy.timers = timers;
         return copy;
     }
 
     public int size() {
-        return values.size();
+        return rows.size();
     }
 
     public @Nullable T findValue(String id) {
-        return values.get(id);
+        Row<T> row = rows.get(id);
+        return row == null ? null : row.value();
     }
 
     /** Returns a copy, which stays valid while the table changes. */
     public List<T> getValues() {
-        return List.copyOf(values.values());
+        return rows.values().stream()
+                .sorted(Comparator.comparingLong(Row::insertionIndex))
+                .map(Row::value)
+                .toList();
     }
 
     /** Returns the replaced value, or null. */
     public @Nullable T putValue(T value) {
         String id = idFunction.apply(value);
-        T previous = values.get(id);
-        values = values.plus(id, value);
-        cancelTimer(id, previous);
+        Row<T> previous = rows.get(id);
         long dueMs = dueTimeFunction.applyAsLong(value);
-        if (dueMs != NEVER) {
-            timers = timers.plus(new Timer(dueMs, id));
-        }
-        return previous;
+        rows = rows.plus(id, new Row<>(value, previous == null ? insertionCount++ : previous.insertionIndex(), dueMs));
+        moveTimer(id, previous == null ? NEVER : previous.dueMs(), dueMs);
+        return previous == null ? null : previous.value();
     }
 
     /** Returns the removed value, or null. */
     public @Nullable T removeValue(String id) {
-        T previous = values.get(id);
-        values = values.minus(id);
-        cancelTimer(id, previous);
-        return previous;
+        Row<T> previous = rows.get(id);
+        if (previous == null) {
+            return null;
+        }
+        rows = rows.minus(id);
+        moveTimer(id, previous.dueMs(), NEVER);
+        return previous.value();
     }
 
     public boolean isTimerDue(long logTimeMs) {
@@ -81,15 +92,14 @@ public final class TimedTable<T> {
     /** Passes each due value to {@code handler}, which must remove it or replace it with one that is due later. */
     public void fireTimers(long logTimeMs, Consumer<T> handler) {
         while (isTimerDue(logTimeMs)) {
-            String id = timers.first().id();
-            timers = timers.minusFirst();
-            handler.accept(requireNonNull(values.get(id)));
+            handler.accept(requireNonNull(findValue(timers.first().id())));
         }
     }
 
-    private void cancelTimer(String id, @Nullable T value) {
-        if (value != null) {
-            timers = timers.minus(new Timer(dueTimeFunction.applyAsLong(value), id));
+    private void moveTimer(String id, long previousDueMs, long dueMs) {
+        if (dueMs != previousDueMs) {
+            timers = previousDueMs == NEVER ? timers : timers.minus(new Timer(previousDueMs, id));
+            timers = dueMs == NEVER ? timers : timers.plus(new Timer(dueMs, id));
         }
     }
 }

@@ -124,8 +124,7 @@ public final class VersionedTopology {
     void updateReading(int point, Reading reading, Transaction transaction) {
         Reading previous = getTopology().getReading(point);
         if (previous != reading) {
-            getTopology().setReading(point, reading);
-            getTopology().getRetainedReadings().recordChange(point, previous, reading, transaction.getVersion());
+            getTopology().changeReading(point, reading, transaction.getVersion());
             boolean isIgnored = !model.isSwitch(point) && getTopology().isOutOfService(point);
             if (!(previous.isUnknown() && reading.isUnknown()) && !isIgnored) {
                 markPointChanged(point, transaction);
