@@ -1,0 +1,78 @@
+# One writer and immutable versions
+
+## Problem
+
+In 4.0.0 the state was one mutable object that was not thread-safe even for reads. Up to 14 copies applied every entry: the committed and the speculative state,
+six workers, five refusal workers and the shadow observer. Readers used up to six more. Each new copy rebuilt its permit index, and so did each copy after
+an activation, or after 8,192 changed keys (about 83 stations). At 4,200 stations a leader's workers used 1.8 cores and a follower's 2.1, for decisions that need 0.6.
+
+## Design
+
+- **Pages.** Arrays over points, nodes, sections and stations are radix trees of three levels (`PagedArray`), and maps are PCollections. A copy shares the root. An instance owns exactly
+  the nodes that differ from the tree at its last copy, so it needs no owner token.
+- **A version for every entry.** `StateWriter` publishes after each one, in 5 us at 4,200 stations. We had planned one for each batch, and one before each entry that a worker needs. One rule is
+  simpler: verification, shadow mode and delegated refusals all get the exact predecessor, and recovery from an exception is a move to the last version.
+- **Indexes follow differences, not history.** The plan was to record the keys that each version changed, to advance an index only along predecessors, and to rebuild it otherwise. Instead
+  `NetworkState.moveToNetwork` compares the two trees, skips shared nodes, and writes the differing keys to the thread's change log. No lineage exists that could be wrong: an older version and a discarded branch are
+  moves like any other. The existing indexes needed no change.
+- **Statuses stay flat.** Each context mirrors them in one `byte[]` (0.8 MB at 4,200 stations), so searches read as before. An earlier experiment with paged statuses had cost about 10%.
+- **The context is `InterlockState` itself,** not a new class beside it, because every decider already reads through it. It keeps a public `applyEntry` for replays of history, which need no versions.
+  `ArchitectureTest` limits the callers.
+- **Contexts are pooled** (`ContextPool`). The least recently used one is refreshed every 100 ms, so a new leader and a burst find current indexes. One whose task threw is dropped, since a leader may later trust its index.
+- **An activation continues a prepared migration** (`TableMigration`), by the same comparison of pages. The full migration is that code, started from blank tables, so there is no second implementation. Before the approval the leader also builds spare contexts for the next model.
+
+## Each change alone
+
+`scripts/benchmark io.interlock.benchmarks.state.StallTimings 4200 9` has 10,000 permits, 2,000 of them dispatched, 5,000 holds and 10,000 tags. Times are medians of thread CPU time in ms, from one process on a machine whose
+other cores were busy. They vary by about 30%. "+" adds the next permit.
+
+| Change | Operation | Before | After |
+| --- | --- | --- | --- |
+| Pages | Copy or publication | 2 (4.0.0, with permits only) | 0.005 |
+| Prepared migration and spare contexts | Activation of a model that shifts every index | 168 + 78 | 7 + 3 |
+| Permits indexed by device, clock errors added in place | Leader change | 33 + 44 | 20 to 27 + 34 to 39 |
+| A new term logs no key for a moved window end, and the standby has all its indexes | Leader change | 20 to 27 + 34 to 39 | 20 + 2 |
+| A change log for a quarter of the keys | 100 stations lose their link | not measured | 4 + 11 to 19 |
+| A worker proves the obligations of the permit that it would issue | Share of renewals in the state thread's attempt with hints | 21% | under 2% |
+
+`TimedTable` has one hash tree instead of PCollections' `OrderedPMap`, which is two. Its gain was below the noise. These were changed by reading, without a measurement: `hasDispatchedPermit` scanned all permits for each station, the status summary scanned all stations for each
+payload with a link event, an activation visited the verifications of every station, and delegation of refusals began only after a whole second, when a burst is over.
+
+## Risks and their tests
+
+| Risk | Test |
+| --- | --- |
+| A write reaches a published page | `PagedArrayTest`; `RandomHistoryTest` compares old versions on other threads while the writer continues |
+| An index of a discarded version skips a permit | `VersionMoveTest` jumps among versions, discards its own changes, and compares with a new context; `ContextPoolTest` |
+| A worker authorizes on an old version | Workers return only hints and refusals; followers verify each decision on its version |
+| An incremental activation keeps a permit that it must void | `PreparedActivationTest` compares with the full migration, also from discarded branches |
+| The leader no longer applies its entries a second time | `TestInterlock` compares the effects and snapshots of leader and follower; `CommittedState` accepts only a result that continues its own version |
+| Persistent maps iterate in another order | `ReleasedHistoryTest` compares bytes with 4.0.0; `TimedTableTest` |
+| Readers retain versions | Verification holds at most 8,192, and queries one for each worker. Not measured under load |
+
+## What stands in the way
+
+**Hints save the state thread only a fifth to a quarter.** For 1,000 random breaker commands at 4,200 stations it needed 422 ms alone, and 325 ms with a worker's hints. For random switches it needed 259 and 212 ms. After the
+change to the renewals, an attempt that ends in a permit has this flat profile:
+
+| Part | Share |
+| --- | --- |
+| Regions and candidates of the conflict check | 20% |
+| Notes and basis | 20% |
+| Applying and publishing | 17% |
+| Following the permit index | 13% |
+| Own rules, of which half follows the contraction | 10% |
+| Affected sections | 4% |
+
+We did not build the validation of a worker's whole check by its reads. Nearly every opening has a group without a region, so the state thread needs its index anyway, and the contraction hides reads. In the kernel that would
+save the first row, at the price of new trusted code. The designs that remain, in the order that we would try them:
+
+1. Write notes, basis and the encoded proof on a worker, on the exact predecessor, and replace the entry before it is encoded, as a delegated refusal does. That needs no trust, and saves about a fifth.
+2. Apply a worker's predicted permits to a scratch branch, let workers run the whole kernel on each exact predecessor, and log the longest prefix that they confirm. It needs no new trust either. But each request is checked twice, each worker follows every change, and telemetry must pause meanwhile.
+
+**A new term is not constant time.** It rewrites the timer of each dispatched permit, at 10 us each. A lazy version is exact in principle: a restart adds the unproven time to each window's end, and raises each doubt time to at least the term's start plus one delivery.
+But `isTimerDue` must stay exact for the verifier, and the window ends order conflicts.
+
+**Staleness is still stored by point.** If all 4,200 stations turn stale in one entry, that takes 90 ms, and the next check 110 ms. Storing it by station would remove only the first part, and add a load to every read of a status. The second part compares the supports of all permits again.
+
+**The model is still in each snapshot and in one log entry.** Naming it by its hash needs a format level and a transfer of blobs between replicas.
