@@ -9,6 +9,7 @@ import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.search.WorkMeter;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
@@ -37,6 +38,9 @@ public final class StormBenchmark implements Runnable {
 
     @Option(names = "--requests", description = "Measured requests for each seed.")
     int requestCount = 5_000;
+
+    @Option(names = "--trips", description = "Line breakers trip and reclose: ${COMPLETION-CANDIDATES}.")
+    StormTrips.Mode tripMode = StormTrips.Mode.NONE;
 
     @Option(names = "--seeds", split = ",")
     List<Long> seeds = List.of(1L);
@@ -78,6 +82,7 @@ public final class StormBenchmark implements Runnable {
     private final class Measurement {
         private final GridModel model;
         private final Histogram latenciesNs = new Histogram(3);
+        private final Histogram stepCounts = new Histogram(3);
         private int permittedCount;
         private int unprovenCount;
         private int openingCount;
@@ -98,11 +103,17 @@ public final class StormBenchmark implements Runnable {
             while (traffic.getPermitCount() < permitCount) {
                 traffic.runRequest(check);
             }
-            for (int request = -permitCount; request < requestCount; request++) {
-                if (request >= 0) {
-                    traffic.silenceStation();
-                }
-                traffic.runRequest(request < 0 ? check : (command, permitId) -> measureCheck(check, command, permitId));
+            for (int request = 0; request < permitCount; request++) {
+                traffic.runRequest(check);
+            }
+            StormTrips trips = new StormTrips(traffic, tripMode, seed);
+            WorkMeter meter = traffic.getState().getWorkMeter();
+            for (int request = 0; request < requestCount; request++) {
+                traffic.silenceStation();
+                trips.applyDueChanges();
+                long firstStep = meter.getStepCount();
+                traffic.runRequest((command, permitId) -> measureCheck(check, command, permitId));
+                stepCounts.recordValue(meter.getStepCount() - firstStep);
             }
         }
 
@@ -136,8 +147,10 @@ public final class StormBenchmark implements Runnable {
         String formatResult() {
             return String.format(
                     Locale.ROOT,
-                    "%s, over 5 ms %d, unproven %d/%d, blocked openings %d/%d, voided without proof %d/%d",
+                    "%s, steps mean %.0f p99 %d, over 5 ms %d, unproven %d/%d, blocked openings %d/%d, voided without proof %d/%d",
                     CheckLatencyBenchmark.formatLatencies(latenciesNs),
+                    stepCounts.getMean(),
+                    stepCounts.getValueAtPercentile(99),
                     slowCount,
                     unprovenCount,
                     permittedCount + unprovenCount,

@@ -76,6 +76,10 @@ final class StormTraffic {
         return state;
     }
 
+    long getVersion() {
+        return version;
+    }
+
     int getPermitCount() {
         return issued.size() + dispatched.size();
     }
@@ -147,9 +151,14 @@ final class StormTraffic {
             inDoubt.add(permit);
             return;
         }
-        field.setReading(device, permit.command().isClose() ? Reading.CLOSED : Reading.OPEN);
-        setReading(device, field.getReading(device));
+        moveSwitch(device, permit.command().isClose() ? Reading.CLOSED : Reading.OPEN);
         removePermit(permit);
+    }
+
+    /** Moves {@code device} in the field, and reports it and the voltages that follow. */
+    void moveSwitch(int device, Reading position) {
+        field.setReading(device, position);
+        setReading(device, position);
         if (model.getSwitchKind(device).isLoadBreaking() && model.getPoints().size() > model.getSwitchCount()) {
             Grids.updateSensors(field);
             IntStream.range(model.getSwitchCount(), model.getPoints().size())
