@@ -9,6 +9,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.topology.ComponentLabels;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.state.HoldBaseline;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
@@ -27,7 +28,10 @@ final class Energizations {
     Energizations(TopologyState topology) {
         GridModel model = topology.getModel();
         certain = new ComponentLabels(topology, new Frame(View.CONDUCTING, Mode.CERTAIN, null));
-        possible = new ComponentLabels(topology, new Frame(View.CONDUCTING, Mode.POSSIBLE, null));
+        possible = new ComponentLabels(
+                topology,
+                new Frame(View.CONDUCTING, Mode.POSSIBLE, null),
+                edge -> HoldBaseline.isReclosingEdge(topology, edge));
         for (ModelDefinition.Source source : model.getDefinition().sources()) {
             int node = model.getNodes().requireIndex(source.node());
             certainWithSource.set(certain.getLabel(node));

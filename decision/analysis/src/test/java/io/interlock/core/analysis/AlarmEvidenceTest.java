@@ -113,6 +113,26 @@ class AlarmEvidenceTest {
         assertThat(listActiveCodes()).contains(code);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheAlarmWhenABreakerReclosesOntoAHoldWithoutASensor(boolean isHeldBeforeTrip) {
+        interlock = new TestInterlock(network.addAutoReclosingBreaker("Q1", "bus", "line", Position.CLOSED, 30_000)
+                .buildDefinition());
+        Request hold = new Request.AddTag(null, TagKind.HOLD, null, "line", null, "crew");
+        if (isHeldBeforeTrip) {
+            interlock.submitRequest("alice", hold);
+            changeAndScan("Q1", PointValue.OPEN);
+        } else {
+            interlock.changePoint("Q1", PointValue.OPEN);
+            interlock.submitRequest("alice", hold);
+            assertThat(interlock.getState().getTags().getFirst().liveWarning()).contains("could still reclose");
+        }
+
+        changeAndScan("Q1", PointValue.CLOSED);
+
+        assertThat(listActiveCodes()).contains(AlarmCode.HELD_SECTION_LIVE);
+    }
+
     @Test
     void raisesTheAlarmWhenAHeldTieLineTurnsLive() {
         interlock = new TestInterlock(network.addSource("tie", "work").buildDefinition());

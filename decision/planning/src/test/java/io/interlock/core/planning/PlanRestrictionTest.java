@@ -2,11 +2,14 @@ package io.interlock.core.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.api.schedule.PlanRequest;
+import io.interlock.core.api.schedule.Remedy;
 import io.interlock.core.api.schedule.RemedyRequest;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleStep;
@@ -78,6 +81,22 @@ class PlanRestrictionTest {
         assertThat(planLine(grid, PlanRequest.Goal.RESTORE).obstacle()).contains("has tripped");
         grid.releaseSwitches(List.of("S1.132.L1.Q0"));
         grid.executePlan(planLine(grid, PlanRequest.Goal.RESTORE));
+    }
+
+    @Test
+    void reportsTheWithdrawalThatRefusesACloseInsteadOfARemedy() {
+        SimulatedGrid grid = SimulatedGrid.generateGrid(10, 1);
+        grid.switchOff("S1.132.BC.Q0");
+        grid.getInterlock()
+                .submitRequest(
+                        "bob", new Request.ReleaseSwitches(null, List.of("S1.132.BC.Q0"), true, null, "SF6 lost"));
+
+        Remedy remedy =
+                RemedyPlanner.findRemedy(grid.getState(), new RemedyRequest("S1.132.BC.Q0", Action.CLOSE, false));
+
+        assertThat(remedy.reasons()).extracting(Reason::code).containsExactly(ReasonCode.WITHDRAWN_CIRCUIT);
+        assertThat(remedy.plan()).isNull();
+        assertThat(remedy.advice()).extracting(PlanNote::kind).containsExactly(PlanNote.Kind.OBSTACLE);
     }
 
     @Test

@@ -15,19 +15,36 @@ final class LiveSectionWarning {
     /** Bounds the work on the state thread. A live section nearly always has a source or a live sensor much closer. */
     private static final int MAX_VISITED_NODES = 2_000;
 
+    /** The switches that count as closed. Each value includes those of the previous one. */
+    private enum Assumption {
+        AS_READ,
+        UNKNOWN_CLOSED,
+        RECLOSED
+    }
+
     private LiveSectionWarning() {}
 
-    /** Returns null if {@code node} certainly reaches neither a source nor a live sensor. */
+    /** Returns null if {@code node} certainly reaches neither a source nor a live sensor, even after an auto-reclose. */
     static @Nullable String findWarning(TopologyState topology, int node) {
-        if (!searchVoltage(topology, node, /* includesUnknown= */ true)) {
+        if (!searchVoltage(topology, node, Assumption.RECLOSED)) {
             return null;
         }
-        return "The section " + (searchVoltage(topology, node, /* includesUnknown= */ false) ? "was" : "may have been")
+        if (!searchVoltage(topology, node, Assumption.UNKNOWN_CLOSED)) {
+            return "A tripped breaker could still reclose onto the section when this hold was placed. A hold does not disable auto-reclose.";
+        }
+        return "The section " + (searchVoltage(topology, node, Assumption.AS_READ) ? "was" : "may have been")
                 + " live when this hold was placed. A hold does not isolate or earth it.";
     }
 
-    /** Searches breadth first for a source or a live sensor. At the limit, the result is {@code includesUnknown}. */
-    private static boolean searchVoltage(TopologyState topology, int start, boolean includesUnknown) {
+    private static boolean isClosed(TopologyState topology, int device, Assumption assumption) {
+        Reading position = topology.getReading(device);
+        return position == Reading.CLOSED
+                || (assumption != Assumption.AS_READ && position.isUnknown())
+                || (assumption == Assumption.RECLOSED && topology.isReclosing(device));
+    }
+
+    /** Searches breadth first for a source or a live sensor. At the limit, only a search {@code AS_READ} returns false. */
+    private static boolean searchVoltage(TopologyState topology, int start, Assumption assumption) {
         GridModel model = topology.getModel();
         Adjacency adjacency = model.getAdjacency();
         IntList queue = IntArrayList.of(start);
@@ -35,7 +52,7 @@ final class LiveSectionWarning {
         for (int index = 0; index < queue.size(); index++) {
             int node = queue.getInt(index);
             if (index == MAX_VISITED_NODES) {
-                return includesUnknown;
+                return assumption != Assumption.AS_READ;
             }
             if (!model.getNodeSources(node).isEmpty()
                     || model.getShuntPoints(node)
@@ -45,10 +62,7 @@ final class LiveSectionWarning {
                 return true;
             }
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                Reading position = adjacency.getKind(edge).isSwitch()
-                        ? topology.getReading(adjacency.getElement(edge))
-                        : Reading.CLOSED;
-                if ((position == Reading.CLOSED || (includesUnknown && position.isUnknown()))
+                if ((!adjacency.getKind(edge).isSwitch() || isClosed(topology, adjacency.getElement(edge), assumption))
                         && visited.add(adjacency.getTarget(edge))) {
                     queue.add(adjacency.getTarget(edge));
                 }

@@ -20,6 +20,15 @@ public final class RemedyPlanner {
         PlanBuilder plan = new PlanBuilder(state);
         Command command = plan.getStudy().resolveCommand(request.device(), request.action(), request.synchronize());
         List<Reason> reasons = plan.getStudy().checkCommand(command);
+        List<Reason> allReasons =
+                state.getOrders().hasWithdrawals() ? plan.getStudy().checkCommandWithReleases(command) : reasons;
+        if (allReasons.size() > reasons.size()) {
+            PlanNote advice = new PlanNote(
+                    PlanNote.Kind.OBSTACLE,
+                    "No steps are planned onto a withdrawn circuit. Have its switch released once the circuit is safe.",
+                    List.of());
+            return new Remedy(state.getVersion(), allReasons, null, false, List.of(advice));
+        }
         if (reasons.isEmpty() || plan.getGraph().isInPosition(command.device(), command.action())) {
             return new Remedy(state.getVersion(), reasons, null, false, List.of());
         }

@@ -66,6 +66,13 @@ public final class Study {
         return checker.checkCommand(command).reasons();
     }
 
+    /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. */
+    public List<Reason> checkCommandWithReleases(Command command) {
+        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null)
+                .checkCommand(command)
+                .reasons();
+    }
+
     /** Returns the reasons that refuse a portable earth at {@code node}. */
     public List<Reason> checkPortableEarth(int node) {
         return checker.checkPortableEarth(node);

@@ -9,6 +9,7 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** The connected components of the whole graph of one frame, computed in linear time. */
 public final class ComponentLabels {
@@ -17,6 +18,11 @@ public final class ComponentLabels {
 
     /** An edge counts if it certainly conducts in {@code frame}. */
     public ComponentLabels(NetworkState state, Frame frame) {
+        this(state, frame, edge -> false);
+    }
+
+    /** No edge counts that {@code isExcludedEdge}. */
+    public ComponentLabels(NetworkState state, Frame frame, IntPredicate isExcludedEdge) {
         WorldSet worlds = new WorldSet(new Facts(state));
         Adjacency adjacency = state.getModel().getAdjacency();
         labels = new int[state.getModel().getNodes().size()];
@@ -31,7 +37,9 @@ public final class ComponentLabels {
                 int node = stack.popInt();
                 for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                     int target = adjacency.getTarget(edge);
-                    if (labels[target] == IdIndex.ABSENT && worlds.getEdgeValue(frame, edge) == Truth.TRUE) {
+                    if (labels[target] == IdIndex.ABSENT
+                            && worlds.getEdgeValue(frame, edge) == Truth.TRUE
+                            && !isExcludedEdge.test(edge)) {
                         labels[target] = labels[start];
                         stack.push(target);
                     }
