@@ -1,22 +1,27 @@
 package io.interlock.gateway;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.activation.ActivationClient;
 import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
-import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.gateway.eventexchange.OutstationMonitor;
+import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.metrics.ProxyMetrics;
+import io.interlock.gateway.owner.OwnerPath;
+import io.interlock.gateway.owner.OwnershipAgent;
 import io.interlock.gateway.proxy.EventLogClient;
 import io.interlock.gateway.proxy.ProxyClient;
 import io.interlock.gateway.proxy.ScadaProxy;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.Uplink;
+import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
@@ -27,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionListeners implements ConnectionListener.Factory, Cancellable {
     private final Gateway.Environment environment;
     private final ActivationClient activationClient;
+    private final @Nullable OwnerPath ownerPath;
     private final List<Cancellable> serverSockets = new ArrayList<>();
     private ScadaProxy.@Nullable Environment proxyEnvironment;
 
@@ -36,7 +42,9 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             Uplink uplink,
             DiagnosisReporter diagnoses,
             PeerGateways peers,
-            GatewayChannel gatewayChannel) {
+            GatewayChannel gatewayChannel,
+            @Nullable OwnerPath ownerPath) {
+        this.ownerPath = ownerPath;
         this.environment = environment;
         Iec104Configuration.Proxy settings = configuration.proxy();
         if (settings != null) {
@@ -55,12 +63,37 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
     }
 
     @Override
-    public ConnectionListener createListener(Outstation outstation, DriverContext context, EventLoop loop) {
+    public ConnectionListener.Listeners createListeners(Outstation outstation, DriverContext context, EventLoop loop) {
+        if (ownerPath == null) {
+            OutstationMonitor monitor = new OutstationMonitor(outstation, context, loop);
+            return new ConnectionListener.Listeners(createController(outstation, loop), monitor);
+        }
+        if (!outstation.listProxyAddresses().isEmpty()) {
+            throw new InvalidInputException(
+                    "station '" + outstation.getSettings().station()
+                            + "' has a proxyAddress, which an owning gateway cannot serve");
+        }
+        LinkParameters link = outstation.getLinkParameters();
+        OwnershipAgent agent = ownerPath.createAgent(
+                outstation.stations().stream()
+                        .map(ConfiguredStation::createLayout)
+                        .toList(),
+                new OwnershipAgent.LinkTimeouts(SECONDS.toNanos(link.t1Seconds()), SECONDS.toNanos(link.t2Seconds())),
+                context,
+                loop);
+        return new ConnectionListener.Listeners(
+                new ActivationAgent(
+                        loop, activationClient, outstation.listStationIds(), false, agent::mayStartTransfer),
+                agent);
+    }
+
+    private ConnectionListener createController(Outstation outstation, EventLoop loop) {
         if (!outstation.getSettings().usesSingleActiveConnection()) {
             return new ConnectionListener() {};
         }
         boolean isProxied = !outstation.listProxyAddresses().isEmpty();
-        ActivationAgent agent = new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied);
+        ActivationAgent agent =
+                new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied, null);
         if (!isProxied) {
             return agent;
         }
@@ -72,11 +105,6 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
         serverSockets.addAll(proxy.startListening(
                 proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
         return proxy;
-    }
-
-    @Override
-    public OutstationListener createInterpreter(Outstation outstation, DriverContext context, EventLoop loop) {
-        return new OutstationMonitor(outstation, context, loop);
     }
 
     @Override

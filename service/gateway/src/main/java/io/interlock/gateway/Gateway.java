@@ -8,6 +8,7 @@ import io.interlock.gateway.iec104.Iec104Driver;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.iec104.StationSetups;
 import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
@@ -27,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces station telemetry to changes and watermarks for the replicas, and delivers their commands. It stores
@@ -44,6 +46,9 @@ public final class Gateway implements AutoCloseable {
      * @param plainNetwork reaches the IEC 104 stations that have no TLS
      * @param random must not repeat its values after a restart
      * @param wallClock used only for the time tags of IEC 104 commands
+     * @param recordDisk gives each IEC 104 station one owning gateway with a write-ahead log, instead of the exchange of events
+     *     between gateways. That loses no acknowledged event and merges no streams. Only simulations set it, until it
+     *     serves the SCADA proxy, restores and upgrades: see journal/field-path.md
      */
     public record Environment(
             EventLoop uplinkLoop,
@@ -52,7 +57,19 @@ public final class Gateway implements AutoCloseable {
             Network plainNetwork,
             RandomGenerator random,
             InstantSource wallClock,
-            MeterRegistry registry) {}
+            MeterRegistry registry,
+            OwnerPath.@Nullable Disk recordDisk) {
+        public Environment(
+                EventLoop uplinkLoop,
+                List<EventLoop> stationLoops,
+                Network network,
+                Network plainNetwork,
+                RandomGenerator random,
+                InstantSource wallClock,
+                MeterRegistry registry) {
+            this(uplinkLoop, stationLoops, network, plainNetwork, random, wallClock, registry, null);
+        }
+    }
 
     public Gateway(GatewayConfiguration configuration, Environment environment) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
@@ -127,12 +144,31 @@ public final class Gateway implements AutoCloseable {
                 peers::createHandler));
         if (configuration.iec104() != null) {
             drivers.add(createIec104Driver(
-                    configuration.iec104(), outstations, tuning, environment, uplink, diagnoses, peers));
+                    createOwnerPath(configuration.id(), environment, uplink),
+                    configuration.iec104(),
+                    outstations,
+                    tuning,
+                    environment,
+                    uplink,
+                    diagnoses,
+                    peers));
         }
         return drivers;
     }
 
+    private @Nullable OwnerPath createOwnerPath(String gatewayId, Environment environment, Uplink uplink) {
+        if (environment.recordDisk() == null) {
+            return null;
+        }
+        OwnerPath path = new OwnerPath(
+                gatewayId, environment.random().nextLong(), uplink, uplink::getCluster, environment.recordDisk());
+        uplink.addListener(path);
+        components.add(path);
+        return path;
+    }
+
     private StationDriver createIec104Driver(
+            @Nullable OwnerPath ownerPath,
             Iec104Configuration configuration,
             List<Outstation> outstations,
             GatewayConfiguration.Tuning tuning,
@@ -140,8 +176,8 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses,
             PeerGateways peers) {
-        ConnectionListeners listeners =
-                new ConnectionListeners(configuration, environment, uplink, diagnoses, peers, gatewayChannel);
+        ConnectionListeners listeners = new ConnectionListeners(
+                configuration, environment, uplink, diagnoses, peers, gatewayChannel, ownerPath);
         components.add(listeners);
         return new Iec104Driver(
                 outstations,

@@ -153,6 +153,33 @@ class ArchitectureTest {
     }
 
     @Test
+    void gatewayUsesOnlyTheFilesOfReplication() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.interlock.gateway..")
+                .should()
+                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage("io.interlock.replication..")
+                        .and(JavaClass.Predicates.resideOutsideOfPackage("io.interlock.replication.storage")))
+                .orShould()
+                .transitivelyDependOnClassesThat()
+                .resideInAPackage("io.microraft..")
+                .check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"owner", "command"})
+    void fieldLogicKnowsNoProtocol(String logicPackage) {
+        noClasses()
+                .that()
+                .resideInAPackage("io.interlock.gateway." + logicPackage)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.interlock.iec104..", "io.interlock.gateway.iec104", "io.interlock.gateway.eventexchange")
+                .check(CLASSES);
+    }
+
+    @Test
     void packagesFormNoCycle() {
         slices().matching("io.interlock.(**)").should().beFreeOfCycles().check(CLASSES);
     }

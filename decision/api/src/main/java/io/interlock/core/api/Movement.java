@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param omittedWallTimesMs the times of those omitted movements, oldest first. They were UNCOMMANDED, and alternate up to this
  *     one. Those from below format level 4 are missing.
  * @param commandInDoubt for a breaker's UNCOMMANDED opening, a command to open it that may have caused it, or null
+ * @param source null unless the station has an owning gateway
  */
 @SinceLevel(2)
 public record Movement(
@@ -29,7 +30,8 @@ public record Movement(
         long omittedCount,
         @SinceLevel(value = 4, omittable = true) boolean foundAfterRestore,
         @SinceLevel(value = 4, omittable = true) List<Long> omittedWallTimesMs,
-        @SinceLevel(value = 5, omittable = true) @Nullable CommandInDoubt commandInDoubt)
+        @SinceLevel(value = 5, omittable = true) @Nullable CommandInDoubt commandInDoubt,
+        @SinceLevel(value = 5, omittable = true) @Nullable MovementSource source)
         implements Resource {
     /** Creates a movement that no restore has hidden, without {@code omittedWallTimesMs}. */
     public Movement(
@@ -56,6 +58,7 @@ public record Movement(
                 omittedCount,
                 false,
                 List.of(),
+                null,
                 null);
     }
 

@@ -4,6 +4,7 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.check.ArchiveLookup;
@@ -21,6 +22,7 @@ import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.telemetry.StreamFilter;
 import io.interlock.core.telemetry.StreamMerger;
 import io.interlock.core.telemetry.TelemetryFilter;
 import io.interlock.core.telemetry.TelemetryProgress;
@@ -166,6 +168,11 @@ public final class Decider {
 
         return new TelemetryFilter(state, telemetryProgress, batch.gateway(), logTimeMs, this::emitEntry)
                 .filterBatch(batch);
+    }
+
+    /** Emits the part of {@code batch} that is new and valid. Even an empty one needs an entry, whose commit renews a lease. */
+    public void decideStreams(String gateway, StreamBatch batch, String catalogId) {
+        emitEntry(new EntryContent.Streams(gateway, StreamFilter.filterBatch(state, batch, catalogId, logTimeMs)));
     }
 
     private EntryContent.Answer answerRequest(Submission submission) {

@@ -36,6 +36,7 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderContext;
 import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.ownership.OwnershipTable;
 import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
@@ -77,6 +78,7 @@ public final class InterlockState implements OrderContext {
             proposal -> proposal.change().proposedBy());
     OrderTable orders = new OrderTable(List.of(), List.of(), FormatLevel.OLDEST);
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
+    OwnershipTable ownership = new OwnershipTable(null);
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
     long incarnation;
@@ -117,6 +119,7 @@ public final class InterlockState implements OrderContext {
         state.ruleModes = snapshot.ruleModes();
         state.orders = new OrderTable(snapshot.orders(), snapshot.switchMarks(), state.formatLevel);
         state.proxyTable = new ProxyTable(snapshot.proxySelections(), snapshot.recentDispatches());
+        state.ownership = new OwnershipTable(snapshot.ownership());
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
         snapshot.proposals().forEach(state.proposals::putValue);
@@ -152,7 +155,8 @@ public final class InterlockState implements OrderContext {
                 proxyTable.getSelections(),
                 proxyTable.getRecentDispatches(),
                 modelVersion,
-                restoreLogTimeMs);
+                restoreLogTimeMs,
+                ownership.createSnapshot());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
@@ -187,6 +191,7 @@ public final class InterlockState implements OrderContext {
 
         orders = source.orders.copy();
         proxyTable = source.proxyTable.copy();
+        ownership = source.ownership.copy();
         supervision = source.supervision == null ? null : source.supervision.copy();
         overrides = source.overrides.copy();
         proposals = source.proposals.copy();
@@ -257,6 +262,10 @@ public final class InterlockState implements OrderContext {
     @Override
     public GridModel getModel() {
         return getTables().grid().getModel();
+    }
+
+    public OwnershipTable getOwnership() {
+        return ownership;
     }
 
     public ModelCache getModels() {

@@ -7,6 +7,7 @@ import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.state.order.SwitchMark;
+import io.interlock.core.state.ownership.OwnershipTable;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ProxyTable;
@@ -40,4 +41,5 @@ public record StateSnapshot(
         @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
         @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches,
         @SinceLevel(value = 4, omittable = true) long modelVersion,
-        @SinceLevel(value = 4, omittable = true) @Nullable Long restoreLogTimeMs) {}
+        @SinceLevel(value = 4, omittable = true) @Nullable Long restoreLogTimeMs,
+        @SinceLevel(value = 5, omittable = true) OwnershipTable.@Nullable Snapshot ownership) {}

@@ -173,11 +173,7 @@ final class ReportTrimmer {
     }
 
     private boolean canHaveValue(int point, PointValue value) {
-        return switch (value) {
-            case OPEN, CLOSED, INTERMEDIATE -> model.isSwitch(point);
-            case LIVE, DEAD -> !model.isSwitch(point);
-            case FAULTY, BAD_QUALITY, UNCONFIRMED -> true;
-        };
+        return value.isValidFor(model.isSwitch(point));
     }
 
     private int findOwnPoint(int station, StationReport report, String pointId) {

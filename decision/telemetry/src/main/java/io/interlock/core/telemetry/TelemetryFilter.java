@@ -105,6 +105,8 @@ public final class TelemetryFilter {
             int station = reportStations[index];
             if (station == IdIndex.ABSENT) {
                 trimmer.addProblem(report, "it is not in the model");
+            } else if (state.getOwnership().findOwner(report.station()) != null) {
+                trimmer.addProblem(report, "it has an owning gateway, whose stream alone changes its readings");
             } else if (trimmer.isWellFormed(report)) {
                 if (acceptedStations.get(station)) {
                     // A station's second report is judged against the state after its first.
@@ -358,13 +360,17 @@ public final class TelemetryFilter {
             trimmer.addProblem(report, "its watermark is " + (watermark.logTimeMs() - logTimeMs) + " ms in the future");
             return null;
         }
+        return isNewerWatermark(stream, watermark, logTimeMs) ? watermark : null;
+    }
+
+    static boolean isNewerWatermark(StationStream stream, Watermark watermark, long logTimeMs) {
         Watermark applied = stream.watermark();
         // After an outage that exceeds the jump, a gateway's measurement makes a silent station older, and is the only
         // basis for a deadline that has not already passed.
         boolean isRemeasured = applied != null
                 && applied.term() != watermark.term()
                 && stream.getAgeMs(logTimeMs) > StationLink.MAX_AGE_MS;
-        return applied == null || isRemeasured || watermark.logTimeMs() > applied.logTimeMs() ? watermark : null;
+        return applied == null || isRemeasured || watermark.logTimeMs() > applied.logTimeMs();
     }
 
     private List<String> selectByLink(Stream<String> candidates, boolean isLinked) {

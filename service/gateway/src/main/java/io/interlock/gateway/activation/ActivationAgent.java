@@ -10,6 +10,7 @@ import io.interlock.protocol.gateway.ConnectionState.Phase;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class ActivationAgent implements ConnectionListener {
     private final ActivationClient client;
     private final List<String> stations;
     private final boolean isProxied;
+    private final @Nullable BooleanSupplier grantCheck;
     private final DialSuspension suspension;
     private boolean isSuspensionReported;
     private @Nullable StationChannel channel;
@@ -44,7 +46,14 @@ public final class ActivationAgent implements ConnectionListener {
     private long lastAsduNs;
     private long lastLeaderlessActivationNs;
 
-    public ActivationAgent(EventLoop loop, ActivationClient client, List<String> stations, boolean isProxied) {
+    /** {@code grantCheck} is null unless only the owner of the stations may start, and then returns true if this gateway may. */
+    public ActivationAgent(
+            EventLoop loop,
+            ActivationClient client,
+            List<String> stations,
+            boolean isProxied,
+            @Nullable BooleanSupplier grantCheck) {
+        this.grantCheck = grantCheck;
         this.loop = loop;
         this.client = client;
         this.stations = stations.stream().sorted().toList();
@@ -151,7 +160,7 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     private void activateConnection() {
-        if (channel != null && phase == Phase.STANDBY) {
+        if (channel != null && phase == Phase.STANDBY && (grantCheck == null || grantCheck.getAsBoolean())) {
             setPhase(Phase.STARTING);
             channel.startTransfer();
         }
@@ -190,7 +199,7 @@ public final class ActivationAgent implements ConnectionListener {
     private void setPhase(Phase newPhase) {
         phase = newPhase;
         isSuspensionReported = suspension.isInEffect();
-        client.reportStatus(
-                new ActivationClient.Status(this, stations, isProxied, newPhase, startNs, isSuspensionReported));
+        client.reportStatus(new ActivationClient.Status(
+                this, stations, isProxied, newPhase, startNs, isSuspensionReported, grantCheck != null));
     }
 }

@@ -24,7 +24,8 @@ public final class ActivationClient implements LeaderChannel.Listener {
             boolean isProxied,
             Phase phase,
             long startNs,
-            boolean isDialingSuspended) {}
+            boolean isDialingSuspended,
+            boolean needsGrant) {}
 
     public ActivationClient(LeaderChannel leader, PeerGateways peers) {
         this.peers = peers;
@@ -51,7 +52,9 @@ public final class ActivationClient implements LeaderChannel.Listener {
         peers.setActive(status.stations().getFirst(), status.phase() == Phase.ACTIVE);
         leader.getLoop().execute(() -> {
             statusByStation.put(status.stations().getFirst(), status);
-            status.stations().forEach(station -> leader.setStandby(station, status.phase() == Phase.STANDBY));
+            // The stream of an owner is no link of its own.
+            boolean isLinked = status.needsGrant() ? status.phase().isConnected() : status.phase() == Phase.STANDBY;
+            status.stations().forEach(station -> leader.setStandby(station, isLinked));
             sendReport(List.of(status));
         });
     }
@@ -92,7 +95,8 @@ public final class ActivationClient implements LeaderChannel.Listener {
                         status.isProxied(),
                         status.phase(),
                         nowNs - status.startNs(),
-                        status.isDialingSuspended()))
+                        status.isDialingSuspended(),
+                        status.needsGrant()))
                 .toList()));
     }
 }

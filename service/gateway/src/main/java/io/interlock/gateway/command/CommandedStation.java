@@ -4,10 +4,17 @@ import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.StationProfile;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** What a command reads from its station's connection, and reports to its stream. Values are those of {@code RawValue}. */
 public interface CommandedStation {
+    /** Gets what the stream is about to report of one switch. */
+    interface ValueListener {
+        void onValue(int rawValue);
+
+        /** The stream reports the event as a movement, although no reply may have confirmed it. */
+        void onReportedEvent(int rawValue);
+    }
+
     StationProfile getProfile();
 
     /** Returns the value that the stream reports. */
@@ -24,8 +31,8 @@ public interface CommandedStation {
 
     boolean isFresh(long stationClockMs);
 
-    /** Replaces the listener that gets each new raw value of {@code device} before the stream does. */
-    void setValueListener(String device, IntConsumer listener);
+    /** Replaces the listener of {@code device}. Call it before the first frame of a command. */
+    void setValueListener(String device, ValueListener listener);
 
     void reportStatus(
             FieldCommand command, CommandStatus status, String detail, boolean isPending, boolean explainsMovement);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The target position alone does not end a command: an auto-reclose can get there first, and a single contact shows it
  * from the start of the travel.
  */
-final class SwitchOperation {
+final class SwitchOperation implements CommandedStation.ValueListener {
     private final FieldCommand command;
     private final long operatingTimeMs;
     private final CommandedStation station;
@@ -125,7 +125,7 @@ final class SwitchOperation {
         hasReportedTarget = watchTarget();
         hasReportedTargetSinceExecute = hasReportedTarget;
         evidence = new MovementEvidence(command, station, nowMs);
-        station.setValueListener(command.device(), this::applyValue);
+        station.setValueListener(command.device(), this);
         sendActivation(channel.usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
     }
 
@@ -253,8 +253,14 @@ final class SwitchOperation {
         }
     }
 
-    /** Handles a new value of the switch before the stream reports it, until a later command for that switch starts. */
-    private void applyValue(int rawValue) {
+    @Override
+    public void onReportedEvent(int rawValue) {
+        getEvidence().recordValue(rawValue);
+    }
+
+    /** Runs until a later command for the switch starts. */
+    @Override
+    public void onValue(int rawValue) {
         getEvidence().recordValue(rawValue);
         if (rawValue == RawValue.toPosition(isClose())) {
             if (phase == Phase.EXECUTING && hasPolledSinceExecute.getAsBoolean()) {

@@ -24,6 +24,9 @@ public interface StationConnection {
     /** Allows the acknowledgement of the first {@code frameCount} frames. */
     void acknowledgeThrough(long frameCount);
 
+    /** Lets commands and polls send what has become due outside a callback. */
+    void sendDueRequests();
+
     /** Runs {@code task} on the event loop, unless the connection has closed by then. Thread-safe. */
     void executeIfOpen(Runnable task);
 }

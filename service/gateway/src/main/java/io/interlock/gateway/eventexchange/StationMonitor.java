@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.telemetry.ObjectEvent;
-import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.driver.ProblemReporter;
 import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.CommonAddressAlarm;
@@ -26,16 +26,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What the gateway knows about one station beyond a single connection: its unconfirmed events, and why it cannot link.
  * It runs on the station's event loop.
  */
 final class StationMonitor {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StationMonitor.class);
-    private static final long ALARM_DELAY_NS = SECONDS.toNanos(10);
 
     /** The gateways poll at different times, so another one may have raised the alarm after this long. */
     private static final long EARLIEST_ALARM_DELAY_NS = SECONDS.toNanos(8);
@@ -49,13 +45,11 @@ final class StationMonitor {
     /** Limits the reports that a chattering contact can cause. */
     private static final long MIN_PUBLICATION_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
-    private static final String ALARM_MESSAGE =
-            "Interrogation replies contradict the latest event of these points, so they are unknown. Either the station answers from a stale cache, or an event was lost. Clear the alarm only if the replies are correct.";
-
     private final ConfiguredStation station;
     private final EventLoop loop;
     private final GatewayAlarms alarms;
     private final DiagnosisReporter reporter;
+    private final ProblemReporter problems;
     private final RecentCommands recentCommands;
     private final CommonAddressAlarm commonAddressAlarm;
     private final Map<ObjectKey, UnconfirmedEvent> events = new LinkedHashMap<>();
@@ -79,7 +73,6 @@ final class StationMonitor {
     private @Nullable ChangeStream lastStream;
     private boolean hasUnpolledChange;
     private long activeAtNs;
-    private @Nullable String problem;
 
     private record ObjectKey(String point, int address) {}
 
@@ -93,6 +86,7 @@ final class StationMonitor {
         this.loop = loop;
         this.alarms = alarms;
         this.reporter = reporter;
+        problems = new ProblemReporter(station.getId(), reporter);
         commonAddressAlarm = new CommonAddressAlarm(station.getId(), alarms);
         nextPublicationNs = loop.getMonotonicTimeNs();
         for (PointAddress point : station.points()) {
@@ -242,15 +236,7 @@ final class StationMonitor {
     }
 
     void setProblem(@Nullable String newProblem) {
-        if (Objects.equals(newProblem, problem)) {
-            return;
-        }
-        problem = newProblem;
-        String text = newProblem == null ? null : DriverSession.sanitizeText(newProblem);
-        if (text != null) {
-            LOGGER.warn("Station {}: {}", station.getId(), text);
-        }
-        reporter.reportProblem(station.getId(), text);
+        problems.setProblem(newProblem);
     }
 
     private void adoptEvents(ReplicaToGateway.UnconfirmedEvents received) {
@@ -381,18 +367,14 @@ final class StationMonitor {
                 .toList();
         if (!points.equals(alarmPoints)) {
             alarmPoints = points;
-            alarms.setCondition(
-                    AlarmCode.REPLY_CONTRADICTS_EVENT,
-                    station.getId(),
-                    points,
-                    ALARM_MESSAGE,
-                    () -> loop.execute(() -> discardClearedEvents(points)));
+            alarms.setContradictedPoints(
+                    station.getId(), points, () -> loop.execute(() -> discardClearedEvents(points)));
         }
     }
 
     private void discardClearedEvents(List<String> points) {
         alarmPoints = List.of();
-        discardContradictedEvents(points, ALARM_DELAY_NS);
+        discardContradictedEvents(points, GatewayAlarms.CONTRADICTION_DELAY_NS);
     }
 
     /** An event that replies have contradicted for less than {@code minDurationNs} is later than the cleared alarm. */
@@ -407,6 +389,6 @@ final class StationMonitor {
     }
 
     private boolean isAlarmDue(UnconfirmedEvent event) {
-        return event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= ALARM_DELAY_NS;
+        return event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= GatewayAlarms.CONTRADICTION_DELAY_NS;
     }
 }

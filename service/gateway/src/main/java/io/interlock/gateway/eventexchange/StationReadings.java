@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,7 +47,7 @@ final class StationReadings implements StationListener, CommandedStation {
     private final List<Point> points = new ArrayList<>();
     private final Map<String, Point> pointsById = new HashMap<>();
     private final List<MonitoredObject> objects = new ArrayList<>();
-    private final Map<String, IntConsumer> valueListenersByPoint = new HashMap<>();
+    private final Map<String, ValueListener> valueListenersByPoint = new HashMap<>();
 
     /** The raw values that {@link #getReportedValue} replaces. Such a position is reported when the switch leaves it. */
     private final Map<Integer, Integer> withheldValuesByIndex = new HashMap<>();
@@ -192,7 +191,7 @@ final class StationReadings implements StationListener, CommandedStation {
     }
 
     @Override
-    public void setValueListener(String pointId, IntConsumer listener) {
+    public void setValueListener(String pointId, ValueListener listener) {
         valueListenersByPoint.put(pointId, listener);
     }
 
@@ -206,9 +205,9 @@ final class StationReadings implements StationListener, CommandedStation {
         if (withheldValue != null && withheldValue != rawValue) {
             stream.appendPassedValue(index, withheldValue, false);
         }
-        IntConsumer listener = valueListenersByPoint.get(point.addresses().point());
+        ValueListener listener = valueListenersByPoint.get(point.addresses().point());
         if (listener != null) {
-            listener.accept(reportedValue);
+            listener.onValue(reportedValue);
         }
         stream.appendUpdate(index, reportedValue);
     }

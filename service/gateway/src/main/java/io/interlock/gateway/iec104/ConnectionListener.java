@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 public interface ConnectionListener {
     /** Creates the listeners of each outstation. */
     interface Factory {
-        ConnectionListener createListener(Outstation outstation, DriverContext context, EventLoop loop);
-
-        OutstationListener createInterpreter(Outstation outstation, DriverContext context, EventLoop loop);
+        Listeners createListeners(Outstation outstation, DriverContext context, EventLoop loop);
     }
+
+    /** What controls the connections to one outstation, and what interprets their data. */
+    record Listeners(ConnectionListener controller, OutstationListener interpreter) {}
 
     /** Returns false while a new connection would evict that of another gateway. The dialer then asks again. */
     default boolean tryStartDialing() {

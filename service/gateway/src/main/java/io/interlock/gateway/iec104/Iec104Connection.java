@@ -237,6 +237,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public void sendDueRequests() {
+        transfer.sendDueRequests(loop.getMonotonicTimeNs());
+    }
+
+    @Override
     public void executeIfOpen(Runnable task) {
         loop.execute(() -> runIfOpen(task));
     }
@@ -298,7 +303,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void scheduleTimer(long delayNs) {
-        loop.schedule(Math.max(delayNs, 0), () -> runIfOpen(() -> transfer.sendDueRequests(loop.getMonotonicTimeNs())));
+        loop.schedule(Math.max(delayNs, 0), () -> runIfOpen(this::sendDueRequests));
     }
 
     /** Returns true if the ASDU answers a request that the gateway originated. */

@@ -51,8 +51,9 @@ final class StationDialer implements Cancellable {
         this.driver = driver;
         this.outstation = outstation;
         this.network = network;
-        interpreter = driver.listenerFactory().createInterpreter(outstation, context, loop);
-        listener = driver.listenerFactory().createListener(outstation, context, loop);
+        ConnectionListener.Listeners listeners = driver.listenerFactory().createListeners(outstation, context, loop);
+        interpreter = listeners.interpreter();
+        listener = listeners.controller();
     }
 
     void scheduleAttempt() {

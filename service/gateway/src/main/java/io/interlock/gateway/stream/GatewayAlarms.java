@@ -11,11 +11,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The alarm conditions that drivers see, which the uplink reports to the leader. Thread-safe. */
 public final class GatewayAlarms {
+    /** How long replies must contradict an event before that is an alarm. */
+    public static final long CONTRADICTION_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final String CONTRADICTION_MESSAGE =
+            "Interrogation replies contradict the latest event of these points, so they are unknown. Either the station answers from a stale cache, or an event was lost. Clear the alarm only if the replies are correct.";
+
     private final Map<Key, Registration> registrations = new LinkedHashMap<>();
     private final Map<Key, Consumer<List<String>>> clearingListeners = new ConcurrentHashMap<>();
     private boolean isReportDue;
@@ -44,6 +51,11 @@ public final class GatewayAlarms {
             String alarmId = previous != null && previousPoints.containsAll(points) ? previous.alarmId() : null;
             registrations.put(key, new Registration(List.copyOf(points), message, onCleared, alarmId));
         }
+    }
+
+    /** As {@link #setCondition}, for {@link AlarmCode#REPLY_CONTRADICTS_EVENT}. */
+    public void setContradictedPoints(String station, List<String> points, Runnable onCleared) {
+        setCondition(AlarmCode.REPLY_CONTRADICTS_EVENT, station, points, CONTRADICTION_MESSAGE, onCleared);
     }
 
     /** {@code listener} gets the points of each alarm that operators clear, whichever gateway raised it, on the uplink's event loop. */

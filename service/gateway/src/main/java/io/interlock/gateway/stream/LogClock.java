@@ -40,7 +40,7 @@ public final class LogClock {
     }
 
     /** Returns the converted arrival time of the latest heartbeat. */
-    long getLatestLogTimeMs() {
+    public long getLatestLogTimeMs() {
         return toLogTimeMs(latestArrivalNs);
     }
 

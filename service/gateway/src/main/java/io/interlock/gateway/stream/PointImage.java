@@ -61,7 +61,7 @@ public final class PointImage {
     }
 
     /** Takes the thresholds from {@code catalogEntry}, and returns the declared ids that it lacks. */
-    List<String> applyCatalog(StationPoints catalogEntry) {
+    public List<String> applyCatalog(StationPoints catalogEntry) {
         Set<String> switches = new HashSet<>(catalogEntry.switches());
         Map<String, Double> thresholdsKv = new HashMap<>();
         for (SensorThreshold threshold : catalogEntry.sensors()) {
@@ -92,16 +92,16 @@ public final class PointImage {
         return isEquivalent;
     }
 
-    boolean isInCatalog(int index) {
+    public boolean isInCatalog(int index) {
         return isInCatalog[index];
     }
 
-    int getRawValue(int index) {
+    public int getRawValue(int index) {
         return rawValues[index];
     }
 
     /** Stores {@code rawValue}, and returns true if that is a change to report. */
-    boolean setRawValue(int index, int rawValue) {
+    public boolean setRawValue(int index, int rawValue) {
         int previous = rawValues[index];
         rawValues[index] = rawValue;
         return isInCatalog[index] && classifyValue(index, previous) != classifyValue(index, rawValue);
@@ -121,14 +121,14 @@ public final class PointImage {
         return classifyValue(index, rawValues[index]);
     }
 
-    PointValue classifyValue(int index, int rawValue) {
+    public PointValue classifyValue(int index, int rawValue) {
         return isSensor[index]
                 ? RawValue.classifySensor(rawValue, liveThresholdVolts[index])
                 : RawValue.classifySwitch(rawValue);
     }
 
     /** Returns the reported points with their current values, except those that {@code earlierValues} has by id. */
-    List<PointReading> getReadings(Map<String, PointValue> earlierValues) {
+    public List<PointReading> getReadings(Map<String, PointValue> earlierValues) {
         List<PointReading> readings = new ArrayList<>(ids.length);
         for (int index = 0; index < ids.length; index++) {
             if (isInCatalog[index]) {

@@ -1,5 +1,6 @@
 package io.interlock.gateway.uplink;
 
+import io.interlock.gateway.stream.LogClock;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
@@ -32,6 +33,10 @@ public interface LeaderChannel {
     /** Returns a lower bound on the log time at {@code monotonicTimeNs}, or null without a leader. Call it on the event loop. */
     @Nullable
     Long toLogTimeMs(long monotonicTimeNs);
+
+    /** Returns the leader's clock, or null unless the gateway has a leader and its catalog. Call it on the event loop. */
+    @Nullable
+    LogClock findSynchronizedClock();
 
     /** Returns false if there is no leader, or its format level lacks {@code type}. Call it on the event loop. */
     boolean canSend(Class<? extends GatewayToReplica> type);

@@ -164,6 +164,11 @@ public final class Uplink implements LeaderChannel {
     }
 
     @Override
+    public @Nullable LogClock findSynchronizedClock() {
+        return leader == null || leader.isAwaitingCatalog ? null : leader.clock;
+    }
+
+    @Override
     public void setStandby(String station, boolean isStandby) {
         streams.setStandby(station, isStandby);
     }

@@ -9,15 +9,17 @@ import java.util.List;
  * @param stations the sorted ids of the stations that share the connection; the first identifies the outstation
  * @param timeSinceStartNs the time since STARTDT was confirmed, if {@link Phase#isStarted}
  * @param isDialingSuspended true if a {@link ReplicaToGateway.DialControl} is in effect, and no earlier attempt is outstanding
+ * @param needsGrant true if the gateway starts the connection only as the owner of the stations
  */
 public record ConnectionState(
         List<String> stations,
         boolean isProxied,
         Phase phase,
         long timeSinceStartNs,
-        @SinceLevel(value = 4, omittable = true) boolean isDialingSuspended) {
+        @SinceLevel(value = 4, omittable = true) boolean isDialingSuspended,
+        @SinceLevel(5) boolean needsGrant) {
     public ConnectionState(List<String> stations, boolean isProxied, Phase phase, long timeSinceStartNs) {
-        this(stations, isProxied, phase, timeSinceStartNs, false);
+        this(stations, isProxied, phase, timeSinceStartNs, false, false);
     }
 
     /** A stage in the life cycle of the connection. */

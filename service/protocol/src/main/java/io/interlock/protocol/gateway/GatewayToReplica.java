@@ -8,6 +8,8 @@ import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.api.telemetry.StreamBatch;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.EventLogAcknowledgement.class, name = "eventLogAcknowledgement"),
     @JsonSubTypes.Type(value = GatewayToReplica.LinkProblemReport.class, name = "linkProblemReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.UnconfirmedEventReport.class, name = "unconfirmedEventReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.StreamUpload.class, name = "streamUpload"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
@@ -118,6 +121,16 @@ public sealed interface GatewayToReplica {
             List<StationReport> reports,
             boolean hasAllLinks,
             List<LinkState> links)
+            implements GatewayToReplica {}
+
+    /**
+     * Records of the stations that the gateway owns or has owned. It sends the uncommitted ones again after a change of term,
+     * connection or catalog. The leader ignores an upload whose {@code term} or {@code catalogId} is not its own.
+     *
+     * @param hasEarlierRecords true if the gateway can repeat records before {@code batch}. If the leader lacks them, it ignores this too
+     */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record StreamUpload(long term, String catalogId, long uploadId, StreamBatch batch, boolean hasEarlierRecords)
             implements GatewayToReplica {}
 
     /**

@@ -9,6 +9,8 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.api.telemetry.StreamBatch;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.SwitchKind;
 import java.util.Comparator;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.CatalogChanges.class, name = "catalogChanges"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.Grants.class, name = "grants"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.StreamCommitted.class, name = "streamCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ActiveAlarms.class, name = "activeAlarms"),
     @JsonSubTypes.Type(value = ReplicaToGateway.DeliverCommand.class, name = "deliverCommand")
@@ -95,6 +99,26 @@ public sealed interface ReplicaToGateway {
             this(batchId, List.of());
         }
     }
+
+    /**
+     * Committed grants, for every gateway. A session gets each before the {@link Activation} that starts its connection, and before
+     * the {@link StreamCommitted} of any later entry.
+     */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record Grants(long incarnation, List<Grant> grants) implements ReplicaToGateway {}
+
+    /** The owner of {@code station} from the network version {@code epoch} on, and the values that it must not believe. */
+    record Grant(String station, String gateway, long epoch, List<StreamRecord.Contradiction> contradictions) {}
+
+    /**
+     * Acknowledges a {@link GatewayToReplica.StreamUpload}.
+     *
+     * @param incompleteStations those that need full readings
+     * @param replacedStreams the marks whose stream can never change a reading, so that its connection must close
+     */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record StreamCommitted(long uploadId, List<String> incompleteStations, List<StreamBatch.Mark> replacedStreams)
+            implements ReplicaToGateway {}
 
     /** Requests a report with a snapshot of each station. The gateway answers from memory, if its link is up. */
     record SnapshotRequest(List<String> stations) implements ReplicaToGateway {}

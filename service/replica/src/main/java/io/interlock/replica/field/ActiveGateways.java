@@ -29,6 +29,11 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final Sequencer sequencer;
     private final Map<String, GatewaySession> sessionByGateway;
     private final StreamSelector streams;
+    private final StationOwners owners;
+
+    /** The stations of each outstation, by its first one, whose connection a gateway starts only as their owner. */
+    private final Map<GatewayStation, List<String>> stationsToGrant = new HashMap<>();
+
     private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
     private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
@@ -42,6 +47,8 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     /** A session that has reported its connections, and has been responsive since {@code startNs}. */
     private record Contact(GatewaySession session, long startNs) {}
 
+    private record GatewayStation(String gateway, String station) {}
+
     private record Recipient(String gateway, boolean isActive) {}
 
     ActiveGateways(
@@ -50,11 +57,16 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         this.sequencer = sequencer;
         this.sessionByGateway = sessionByGateway;
         this.streams = streams;
+        owners = new StationOwners(sequencer, sessionByGateway);
     }
 
     /** Call it when the leader is announced to the gateways. */
     void startReportTimeout() {
         startNs = loop.getMonotonicTimeNs();
+    }
+
+    StationOwners getOwners() {
+        return owners;
     }
 
     StreamSelector getStreams() {
@@ -69,6 +81,9 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 (key, contact) ->
                         contact != null && contact.session().equals(session) ? contact : new Contact(session, nowNs));
         for (ConnectionState connection : report.connections()) {
+            stationsToGrant.compute(
+                    new GatewayStation(gateway, connection.stations().getFirst()),
+                    (key, previous) -> connection.needsGrant() ? connection.stations() : null);
             ActiveGatewaySelector selector = getOrCreateSelector(connection.stations());
             selector.applyState(gateway, connection, nowNs);
             selector.updateSelection(nowNs);
@@ -212,8 +227,17 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private void flushActivations() {
         unsentStations.forEach((recipient, stations) -> {
             GatewaySession session = sessionByGateway.get(recipient.gateway());
-            if (session != null) {
-                session.sendMessage(new ReplicaToGateway.Activation(stations, recipient.isActive()));
+            var activation = new ReplicaToGateway.Activation(stations, recipient.isActive());
+            List<String> granted = stations.stream()
+                    .flatMap(station ->
+                            stationsToGrant
+                                    .getOrDefault(new GatewayStation(recipient.gateway(), station), List.of())
+                                    .stream())
+                    .toList();
+            if (recipient.isActive() && !granted.isEmpty()) {
+                owners.grantStations(recipient.gateway(), granted, activation);
+            } else if (session != null) {
+                session.sendMessage(activation);
             }
         });
         unsentStations.clear();

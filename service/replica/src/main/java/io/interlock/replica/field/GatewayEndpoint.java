@@ -262,6 +262,11 @@ public final class GatewayEndpoint {
             case GatewayToReplica.UnconfirmedEventReport report ->
                 leader.diagnoses().relayUnconfirmedEvents(session, report);
             case ReportBatch batch -> handleBatch(leader, session, batch, frameBytes);
+            case GatewayToReplica.StreamUpload upload -> {
+                if (isCurrent(leader, upload.term(), upload.catalogId())) {
+                    leader.activeGateways().getOwners().submitUpload(session, upload, frameBytes);
+                }
+            }
             case GatewayToReplica.AlarmReport report -> handleAlarmReport(leader.sequencer(), session, report);
             case GatewayToReplica.SetupReport report ->
                 CommissioningReports.submitSetups(leader.sequencer(), gateway, report);
@@ -297,11 +302,15 @@ public final class GatewayEndpoint {
         return cachedCatalog;
     }
 
+    private static boolean isCurrent(Leadership leader, long term, String catalogId) {
+        return term == leader.sequencer().getClock().term()
+                && catalogId.equals(leader.catalog().getCatalogId())
+                && leader.catalog()
+                        .describesState(StateSummary.of(leader.sequencer().getSpeculativeState()));
+    }
+
     private void handleBatch(Leadership leader, GatewaySession session, ReportBatch batch, int frameBytes) {
-        if (batch.term() != leader.sequencer().getClock().term()
-                || !batch.catalogId().equals(leader.catalog().getCatalogId())
-                || !leader.catalog()
-                        .describesState(StateSummary.of(leader.sequencer().getSpeculativeState()))) {
+        if (!isCurrent(leader, batch.term(), batch.catalogId())) {
             return;
         }
         leader.diagnoses().logEvents();
@@ -310,7 +319,8 @@ public final class GatewayEndpoint {
         session.addUncommittedBatch(frameBytes);
         TelemetryResult result = leader.sequencer().submitTelemetry(telemetry, () -> {});
         leader.sequencer()
-                .runAfterCommit(() -> session.acknowledgeBatch(batchId, frameBytes, result.unloggedDevices()));
+                .runAfterCommit(() -> session.acknowledgeBatch(
+                        new ReplicaToGateway.BatchCommitted(batchId, result.unloggedDevices()), frameBytes));
         resendCommandsToNewLinks(session, batch.links());
         if (!result.snapshotRequests().isEmpty()) {
             session.sendMessage(new ReplicaToGateway.SnapshotRequest(result.snapshotRequests()));

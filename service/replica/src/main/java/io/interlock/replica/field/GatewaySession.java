@@ -200,8 +200,8 @@ final class GatewaySession {
         uncommittedBytes += frameBytes;
     }
 
-    void acknowledgeBatch(long batchId, int frameBytes, List<String> unloggedDevices) {
-        sendMessage(new ReplicaToGateway.BatchCommitted(batchId, unloggedDevices));
+    void acknowledgeBatch(ReplicaToGateway acknowledgement, int frameBytes) {
+        sendMessage(acknowledgement);
         uncommittedBatchCount--;
         uncommittedBytes -= frameBytes;
         scheduleMessages();

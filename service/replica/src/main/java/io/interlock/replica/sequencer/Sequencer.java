@@ -173,10 +173,15 @@ public final class Sequencer {
 
     /** Logs {@code content} at once if the format level has its type. */
     public void submitReport(EntryContent content) {
+        submitInput(decider -> decider.decideReport(content));
+    }
+
+    /** Runs {@code input}, which no user requested, at once. */
+    public void submitInput(Consumer<Decider> input) {
         schedulePass();
         Decider decider = speculative.advanceTime();
         try {
-            decider.decideReport(content);
+            input.accept(decider);
         } catch (RuntimeException e) {
             speculative.recoverFromError(e);
             throw e;

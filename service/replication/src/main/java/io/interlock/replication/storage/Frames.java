@@ -11,8 +11,8 @@ import java.util.zip.CRC32C;
  * The checksummed unit of every stored file: a marker, the length of the body, a CRC-32C, and the body. The checksum
  * also covers a salt and the frame's offset, so a misplaced write or a frame inside a payload is not valid.
  */
-final class Frames {
-    static final int HEADER_BYTES = 3 * Integer.BYTES;
+public final class Frames {
+    public static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     /** The salt of the first frame of a file. */
     static final long NO_SALT = 0;
@@ -42,7 +42,7 @@ final class Frames {
         return decoder;
     }
 
-    static byte[] encodeFrame(byte[] body, long offset, long salt) {
+    public static byte[] encodeFrame(byte[] body, long offset, long salt) {
         byte[] frame = new byte[HEADER_BYTES + body.length];
         int checksum = computeChecksum(ByteBuffer.wrap(body), offset, salt);
         ByteBuffer.wrap(frame)
@@ -54,7 +54,7 @@ final class Frames {
     }
 
     /** Returns the body length of the frame at {@code offset}, or -1 if no valid frame starts there. */
-    static int findBodyLength(byte[] file, int offset, long salt) {
+    public static int findBodyLength(byte[] file, int offset, long salt) {
         if (file.length - offset < HEADER_BYTES || file[offset] != (byte) (MARKER >>> 24)) {
             return -1;
         }

@@ -125,7 +125,8 @@ public final class LongHistoryGenerator {
                 state.proxySelections(),
                 state.recentDispatches(),
                 0,
-                null));
+                null,
+                state.ownership()));
         long ageMs = endTimeMs - computeWallTimeMs(version + offset);
         history.addCheckpoint(
                 version + offset, checkpoints.lastEntry().getValue().logTimeMs() - ageMs, bytes);

@@ -20,10 +20,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The stations of a {@link SimulatedCluster} that use IEC 104, with their behaviors and point list. */
+/**
+ * The stations of a {@link SimulatedCluster} that use IEC 104, with their behaviors and point list.
+ *
+ * @param hasOwners whether each has one owning gateway with a write-ahead log
+ */
 record Iec104Field(
-        Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile, Map<String, ?> settings) {
-    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of());
+        Map<String, Set<OutstationBehavior>> behaviorsByStation,
+        Path pointListFile,
+        Map<String, ?> settings,
+        boolean hasOwners) {
+    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of(), false);
 
     static Iec104Field create(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
         PointList pointList = PointListGenerator.generatePointList(SimulatedCluster.MODEL);
@@ -33,7 +40,8 @@ record Iec104Field(
                 .stations()
                 .replaceAll((id, station) -> OutstationBehavior.adaptAddresses(station, behaviorsByStation.get(id)));
         FileAccess.writeAtomically(pointListFile, PointListCsv.formatTable(pointList));
-        return new Iec104Field(new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false));
+        return new Iec104Field(
+                new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false), false);
     }
 
     /** Gives A and B the behaviors that {@code seed} selects, and leaves C on the station link. */
@@ -45,7 +53,11 @@ record Iec104Field(
     }
 
     Iec104Field withSettings(Map<String, ?> newSettings) {
-        return new Iec104Field(behaviorsByStation, pointListFile, newSettings);
+        return new Iec104Field(behaviorsByStation, pointListFile, newSettings, hasOwners);
+    }
+
+    Iec104Field withOwners() {
+        return new Iec104Field(behaviorsByStation, pointListFile, settings, true);
     }
 
     boolean hidesTravel(String stationId) {

@@ -58,6 +58,20 @@ class RandomFaultSimulationTest {
                 seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.createMixed(seed, directory)));
     }
 
+    /** 18 seeds cover every behavior twice. Each third one declares a shared event queue, which needs the lease. */
+    @Test
+    void keepsEveryPromiseWithOwningGateways(@TempDir Path directory) {
+        runSeeds(Integer.getInteger("simulation.seedCount", 18), seed -> {
+            Iec104Field field = Iec104Field.createMixed(seed, directory).withOwners();
+            return SimulationRun.runSeed(
+                    seed,
+                    RuleModes.DEFAULTS,
+                    seed % 3 == 2
+                            ? field.withSettings(Map.of("requireVerified", false, "eventQueue", "shared"))
+                            : field);
+        });
+    }
+
     @Test
     void keepsHoldsAndOrdersThroughModelUpdatesAndTrips() {
         int seedCount = Integer.getInteger("simulation.seedCount", 40);

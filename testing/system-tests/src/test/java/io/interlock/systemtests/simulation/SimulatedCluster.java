@@ -9,9 +9,11 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.gateway.Gateway;
 import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.link.SimulatorEnvironment;
@@ -51,6 +53,9 @@ final class SimulatedCluster {
     static final List<String> GATEWAYS = List.of("g1", "g2");
     static final ModelDefinition MODEL = createNetwork().buildDefinition();
 
+    /** The lease, t1 and the default {@code maxCacheAgeMs}. */
+    private static final long MAX_QUARANTINE_NS = MILLISECONDS.toNanos(27_000);
+
     private static final String GRID_ADDRESS = "grid:1";
 
     final SimulatedWorld world;
@@ -63,6 +68,7 @@ final class SimulatedCluster {
     private final Set<String> foreignOperationIds = new HashSet<>();
     private final Map<String, Station> stationById = new HashMap<>();
     private final List<PromiseChecker> checkers = new ArrayList<>();
+    private final Map<String, SimulatedStorage> diskByGateway = new TreeMap<>();
     private final Map<String, SimulatedProcess> processByGateway = new TreeMap<>();
 
     SimulatedCluster(long seed, int replicaCount, RuleModes rules) {
@@ -124,6 +130,9 @@ final class SimulatedCluster {
     }
 
     void waitUntilHealthy() {
+        if (iec104.hasOwners()) {
+            world.runUntil(this::hasFreshLeader, MAX_QUARANTINE_NS);
+        }
         group.waitUntil("all replicas ready and all stations fresh", () -> group.areAllReady() && hasFreshLeader());
     }
 
@@ -137,6 +146,11 @@ final class SimulatedCluster {
 
     SimulatedProcess getGatewayProcess(String gatewayId) {
         return processByGateway.get(gatewayId);
+    }
+
+    SimulatedStorage getGatewayDisk(String gatewayId) {
+        return diskByGateway.computeIfAbsent(
+                gatewayId, absent -> new SimulatedStorage(world.createRandom().nextLong()));
     }
 
     /** Starts the gateway, unless it is running. */
@@ -160,7 +174,12 @@ final class SimulatedCluster {
                         network,
                         world.createRandom(),
                         this::getWallTime,
-                        new SimpleMeterRegistry()));
+                        new SimpleMeterRegistry(),
+                        iec104.hasOwners()
+                                ? new OwnerPath.Disk(
+                                        getGatewayDisk(gatewayId),
+                                        getGatewayDisk(gatewayId).createExecutor(process))
+                                : null));
     }
 
     private Instant getWallTime() {

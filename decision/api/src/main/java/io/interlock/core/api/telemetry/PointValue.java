@@ -15,6 +15,15 @@ public enum PointValue {
     /** An event contradicts the last interrogation of a switch or sensor, and the next one has yet to settle it. */
     UNCONFIRMED;
 
+    /** Returns whether a switch, or else a sensor, can have this value. */
+    public boolean isValidFor(boolean isSwitch) {
+        return switch (this) {
+            case OPEN, CLOSED, INTERMEDIATE -> isSwitch;
+            case LIVE, DEAD -> !isSwitch;
+            case FAULTY, BAD_QUALITY, UNCONFIRMED -> true;
+        };
+    }
+
     /** Returns null unless this is an end position of a switch. */
     public @Nullable Position findPosition() {
         return switch (this) {

@@ -16,6 +16,8 @@ import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.api.telemetry.StreamBatch;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Bootstrap.class, name = "bootstrap"),
     @JsonSubTypes.Type(value = EntryContent.Restore.class, name = "restore"),
     @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
+    @JsonSubTypes.Type(value = EntryContent.GrantOwner.class, name = "grantOwner"),
+    @JsonSubTypes.Type(value = EntryContent.Streams.class, name = "streams"),
     @JsonSubTypes.Type(value = EntryContent.LinkProblems.class, name = "linkProblems"),
     @JsonSubTypes.Type(value = EntryContent.AlarmChanges.class, name = "alarmChanges"),
     @JsonSubTypes.Type(value = EntryContent.Setups.class, name = "setups"),
@@ -106,6 +110,14 @@ public sealed interface EntryContent {
             @SinceLevel(value = 4, omittable = true) List<MovementCursor> movementCursors,
             @SinceLevel(value = 4, omittable = true) List<SkippedRange> skippedRanges)
             implements EntryContent {}
+
+    /** Makes {@code gateway} the only source of the readings of {@code stations}. The entry's version is the owner's epoch. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record GrantOwner(String gateway, List<String> stations) implements EntryContent {}
+
+    /** The records of {@code gateway} that the log lacks, and its valid watermarks. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record Streams(String gateway, StreamBatch batch) implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */
     @SinceLevel(2)

@@ -6,6 +6,7 @@ import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Movement;
+import io.interlock.core.api.MovementSource;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
@@ -67,6 +68,7 @@ final class MovementTracker {
             // Only after a restore does a first snapshot have an earlier position to differ from.
             trackChange(
                     changes.get(index),
+                    transaction.findMovementSource(index),
                     transaction.isFromFirstSnapshot(index)
                             && transaction.getFormatLevel() >= OpenSwitches.RESTORE_LEVEL);
         }
@@ -129,7 +131,7 @@ final class MovementTracker {
         transaction.raiseAlarm(code, permit.station(), List.of(permit.device()), List.of(), message);
     }
 
-    private void trackChange(ReportedChange change, boolean isFoundAfterRestore) {
+    private void trackChange(ReportedChange change, @Nullable MovementSource source, boolean isFoundAfterRestore) {
         int point = change.point();
         PointHistory history = supervision.points.getHistory(point);
         Reading known = change.previous().isUnknown() ? history.lastKnown() : change.previous();
@@ -156,6 +158,7 @@ final class MovementTracker {
                     change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE,
                     history,
                     change,
+                    source,
                     isFoundAfterRestore);
         } else if (history.lastKnown() != null) {
             supervision.points.setHistory(point, history.withLastKnown(null, null));
@@ -169,7 +172,12 @@ final class MovementTracker {
     }
 
     private void trackMovement(
-            int device, Action action, PointHistory history, ReportedChange change, boolean isFoundAfterRestore) {
+            int device,
+            Action action,
+            PointHistory history,
+            ReportedChange change,
+            @Nullable MovementSource source,
+            boolean isFoundAfterRestore) {
         long logTimeMs = transaction.getLogTimeMs();
         Permit permit = transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL
                 ? change.permit()
@@ -196,7 +204,8 @@ final class MovementTracker {
                 history.omittedCount(),
                 isFoundAfterRestore,
                 keepsOmittedTimes ? history.listUnarchivedWallTimesMs() : List.of(),
-                doubt);
+                doubt,
+                source);
         transaction.addMovement(movement);
         trackAutoReclose(device, movement);
         boolean isTrip = !isFoundAfterRestore && isPossibleTrip(model.getSwitchKind(device), action, cause);

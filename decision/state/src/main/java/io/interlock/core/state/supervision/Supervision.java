@@ -160,6 +160,11 @@ public final class Supervision {
         return reported.isUnknown() ? points.getHistory(point).lastKnown() : reported;
     }
 
+    /** Returns the value that preceded the unknown one which {@code point} had after the previous entry. */
+    public @Nullable Reading findValueBeforeUnknown(int point) {
+        return points.getHistory(point).lastKnown();
+    }
+
     /** Returns null if the effective reading of {@code point} is known, or never was. */
     public @Nullable LastKnownValue findLastKnownValue(int point, NetworkTables tables, long logTimeMs) {
         Reading value =

@@ -130,7 +130,7 @@ public record StationStream(
                 problems);
     }
 
-    StationStream withActiveGateway(String gateway) {
+    StationStream withActiveGateway(@Nullable String gateway) {
         return new StationStream(
                 coverage,
                 epoch,

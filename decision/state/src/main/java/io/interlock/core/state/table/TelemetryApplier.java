@@ -60,7 +60,7 @@ final class TelemetryApplier {
         stations.setStream(station, stations.getStream(station).withLink(gateway, isUp), transaction);
     }
 
-    private void applyReport(StationReport report) {
+    void applyReport(StationReport report) {
         int station = model.getStations().requireIndex(report.station());
         StationStream previous = stations.getStream(station);
         Snapshot snapshot = report.snapshot();
@@ -186,19 +186,7 @@ final class TelemetryApplier {
             int point = model.getPoints().requireIndex(change.point());
             Reading reading = convertValue(change.value());
             if (change.passedPosition() != null && model.isSwitch(point)) {
-                Reading passed = change.passedPosition() == Position.OPEN ? Reading.OPEN : Reading.CLOSED;
-                StationReport.Watermark watermark =
-                        stations.getStream(model.getPointStation(point)).watermark();
-                int passedIndex = transaction.getReportedChanges().size();
-                transaction.addReportedChange(
-                        new ReportedChange(point, stations.getReported(point), passed, watermark));
-                attributor.attributeChanges(report);
-                // A breaker that closes onto a fault can trip before any poll shows the target position.
-                if (transaction.getReportedChanges().get(passedIndex).permit() != null) {
-                    permits.applyReading(point, passed, transaction);
-                }
-                transaction.addReportedChange(
-                        new ReportedChange(point, passed, stations.getReported(point), watermark));
+                applyPassedPosition(point, change.passedPosition(), report);
             }
             stations.setReported(point, reading, transaction);
             attributor.attributeChanges(report);
@@ -207,6 +195,20 @@ final class TelemetryApplier {
         while (commandIndex < commands.size()) {
             permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), stations, transaction);
         }
+    }
+
+    void applyPassedPosition(int point, Position position, StationReport report) {
+        Reading passed = position == Position.OPEN ? Reading.OPEN : Reading.CLOSED;
+        StationReport.Watermark watermark =
+                stations.getStream(model.getPointStation(point)).watermark();
+        int passedIndex = transaction.getReportedChanges().size();
+        transaction.addReportedChange(new ReportedChange(point, stations.getReported(point), passed, watermark));
+        attributor.attributeChanges(report);
+        // A breaker that closes onto a fault can trip before any poll shows the target position.
+        if (transaction.getReportedChanges().get(passedIndex).permit() != null) {
+            permits.applyReading(point, passed, transaction);
+        }
+        transaction.addReportedChange(new ReportedChange(point, passed, stations.getReported(point), watermark));
     }
 
     private List<String> findPendingDevices(Snapshot snapshot, long epoch, StationStream previous) {

@@ -3,11 +3,14 @@ package io.interlock.core.state.table;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Movement;
+import io.interlock.core.api.MovementSource;
 import io.interlock.core.api.Resource;
 import io.interlock.core.state.log.AlarmChange;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The application of one log entry: its version and time, and the effects collected so far. */
@@ -22,6 +25,7 @@ public final class Transaction {
     private final List<AlarmChange> alarmChanges = new ArrayList<>();
 
     private final BitSet firstSnapshotChanges = new BitSet(0);
+    private @Nullable Map<Integer, MovementSource> sourcesByChangeIndex;
     private @Nullable ModelMigration migration;
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
@@ -93,6 +97,18 @@ public final class Transaction {
 
     public boolean isFromFirstSnapshot(int changeIndex) {
         return firstSnapshotChanges.get(changeIndex);
+    }
+
+    /** Sets the evidence of the movement that the reported change at {@code changeIndex} is. */
+    public void setMovementSource(int changeIndex, MovementSource source) {
+        if (sourcesByChangeIndex == null) {
+            sourcesByChangeIndex = new HashMap<>();
+        }
+        sourcesByChangeIndex.put(changeIndex, source);
+    }
+
+    public @Nullable MovementSource findMovementSource(int changeIndex) {
+        return sourcesByChangeIndex == null ? null : sourcesByChangeIndex.get(changeIndex);
     }
 
     void setMigration(ModelMigration newMigration) {

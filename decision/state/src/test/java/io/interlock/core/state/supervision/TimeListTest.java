@@ -30,7 +30,20 @@ class TimeListTest {
     void copiesNoEarlierChunkForAnOmittedMovement() {
         List<Long> timesMs = TimeList.appendTime(LongStream.range(0, 98).boxed().toList(), 98);
         Movement movement = new Movement(
-                "Q0", "A", Action.OPEN, Movement.Cause.UNCOMMANDED, null, null, 1, 99, 99, 99, false, timesMs, null);
+                "Q0",
+                "A",
+                Action.OPEN,
+                Movement.Cause.UNCOMMANDED,
+                null,
+                null,
+                1,
+                99,
+                99,
+                99,
+                false,
+                timesMs,
+                null,
+                null);
         PointHistory history = new PointHistory("Q0", null, null, movement, 0, 0, 100, null, null);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         assertThat(history.listUnarchivedWallTimesMs()).hasSize(100);

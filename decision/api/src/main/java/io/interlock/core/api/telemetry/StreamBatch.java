@@ -1,0 +1,24 @@
+package io.interlock.core.api.telemetry;
+
+import io.interlock.core.api.telemetry.StationReport.Watermark;
+import io.interlock.core.format.SinceLevel;
+import java.util.List;
+
+/**
+ * Consecutive records of one gateway process, which numbers those of all its streams together.
+ *
+ * @param runId the random id of that process, which may have ended
+ * @param marks each is valid once all of {@code records} are applied
+ */
+@SinceLevel(StreamRecord.FORMAT_LEVEL)
+public record StreamBatch(long runId, long firstIndex, List<StreamRecord> records, List<Mark> marks) {
+    /**
+     * The watermark of one stream. Without {@code hasReadings} the station is in quarantine, and it only relates the two clocks.
+     */
+    public record Mark(String station, long streamId, Watermark watermark, boolean hasReadings) {}
+
+    /** Returns the index that follows the last record. */
+    public long computeEndIndex() {
+        return firstIndex + records.size();
+    }
+}

@@ -1,0 +1,308 @@
+package io.interlock.core.decider;
+
+import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.core.model.Position.OPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport.PointReading;
+import io.interlock.core.api.telemetry.StreamBatch;
+import io.interlock.core.api.telemetry.StreamRecord;
+import io.interlock.core.api.telemetry.StreamRecord.ChangedReading;
+import io.interlock.core.api.telemetry.StreamRecord.FullReadings;
+import io.interlock.core.api.telemetry.StreamRecord.SwitchEvent;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.ownership.OwnershipTable;
+import io.interlock.core.state.ownership.StationOwner;
+import io.interlock.core.telemetry.StreamFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Grants and records in the replicated state. Each test ends by comparing the leader with a follower and its snapshot.
+ *
+ * <pre>
+ * source -- bus --[Q0]-- stub, sensor V
+ * </pre>
+ */
+class OwnedStreamTest {
+    private static final String CATALOG = "catalog";
+
+    private final TestInterlock interlock = new TestInterlock(createNetwork().buildDefinition());
+    private final List<Movement> movements = new ArrayList<>();
+    private long nextRunId;
+    private final Owner owner = startOwner("g1");
+
+    /** One process of a gateway, with one stream whose id is that of the run. */
+    private final class Owner {
+        final String gateway;
+        final long runId = ++nextRunId;
+        long recordCount;
+
+        Owner(String gateway) {
+            this.gateway = gateway;
+        }
+
+        StreamBatch createBatch(StreamRecord.Content... contents) {
+            interlock.advanceSilently(1);
+            StreamBatch batch = new StreamBatch(
+                    runId,
+                    recordCount,
+                    Stream.of(contents)
+                            .map(content -> new StreamRecord("A", runId, content))
+                            .toList(),
+                    List.of(new StreamBatch.Mark("A", runId, interlock.createWatermark(0), true)));
+            recordCount = batch.computeEndIndex();
+            return batch;
+        }
+
+        StreamBatch send(StreamRecord.Content... contents) {
+            StreamBatch batch = createBatch(contents);
+            interlock.getDecider().decideStreams(gateway, batch, CATALOG);
+            return batch;
+        }
+    }
+
+    @BeforeEach
+    void endQuarantine() {
+        owner.send(createReadings(PointValue.CLOSED));
+    }
+
+    @AfterEach
+    void compareReplicas() {
+        interlock.reloadFollower();
+    }
+
+    @Test
+    void grantMakesTheStationUnknownAndEndsItsReleases() {
+        owner.send(new ChangedReading("Q0", PointValue.OPEN));
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "inspected"));
+        assertThat(findOpenBreaker().releasedBy()).isEqualTo("alice");
+
+        Owner successor = startOwner("g2");
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.UNREACHABLE);
+        successor.send(createReadings(PointValue.OPEN));
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.OPEN);
+        assertThat(findOpenBreaker().releasedBy()).isNull();
+    }
+
+    @Test
+    void replacedStreamChangesNoReadingAndProvesNoFreshness() {
+        Owner replaced = owner;
+        startOwner("g2").send(createReadings(PointValue.CLOSED));
+
+        StreamBatch late = replaced.send(createReadings(PointValue.OPEN), new ChangedReading("V", PointValue.LIVE));
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+        assertThat(interlock.getReading("V")).isEqualTo(Reading.DEAD);
+        assertThat(StreamFilter.listReplacedStreams(interlock.getState(), "g1", late))
+                .isEqualTo(late.marks());
+        interlock.advanceSilently(2_100);
+        replaced.send();
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.STALE);
+    }
+
+    @Test
+    void streamOfAnEarlierGrantOrIncarnationDoesNotStart() {
+        long earlierEpoch = getOwner().epoch();
+        interlock.getDecider().decideReport(new EntryContent.GrantOwner("g1", List.of("A")));
+
+        new Owner("g1").send(new StreamRecord.Started(1, earlierEpoch, 0), createReadings(PointValue.CLOSED));
+        new Owner("g1").send(new StreamRecord.Started(2, getOwner().epoch(), 0), createReadings(PointValue.CLOSED));
+        new Owner("g2").send(new StreamRecord.Started(1, getOwner().epoch(), 0), createReadings(PointValue.CLOSED));
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.UNREACHABLE);
+    }
+
+    @Test
+    void ignoresTheReportsOfAGatewayThatIsNoOwner() {
+        interlock.restartStation("A");
+        interlock.changePoint("Q0", PointValue.OPEN);
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+    }
+
+    @Test
+    void appliesAResentRecordOnce() {
+        StreamBatch batch = owner.send(createUnknown(), createEvent(OPEN, null), createEvent(CLOSED, null));
+        interlock.startTerm(0);
+        interlock.getDecider().decideStreams("g1", batch, CATALOG);
+
+        assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE EVENT");
+    }
+
+    @Test
+    void missingRecordsEndTheStream() {
+        owner.createBatch(createUnknown());
+        StreamBatch batch = owner.send(createReadings(PointValue.CLOSED));
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.UNREACHABLE);
+        assertThat(StreamFilter.listReplacedStreams(interlock.getState(), "g1", batch))
+                .hasSize(1);
+    }
+
+    @Test
+    void restoreEndsTheStream() {
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        owner.send(createReadings(PointValue.CLOSED));
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.NEVER_REPORTED);
+    }
+
+    @Test
+    void believesNoVoltageOfAnOutdatedCatalog() {
+        interlock.applyChange(new AdminAction.SetLiveVoltage(5));
+        StreamBatch difference = owner.send(new ChangedReading("V", PointValue.DEAD));
+        assertThat(interlock.getReading("V").isUnknown()).isTrue();
+        assertThat(StreamFilter.listIncompleteStations(interlock.getState(), "g1", difference))
+                .containsExactly("A");
+
+        owner.send(
+                new FullReadings("previous", createReadings(PointValue.CLOSED).readings(), List.of()));
+        assertThat(interlock.getReading("V").isUnknown()).isTrue();
+        owner.send(createReadings(PointValue.CLOSED));
+        assertThat(interlock.getReading("V")).isEqualTo(Reading.DEAD);
+    }
+
+    @Test
+    void timeTagsIdentifyRepeatedEvents() {
+        owner.send(createUnknown(), createEvent(OPEN, 5_000L), createEvent(CLOSED, 4_000L));
+        startOwner("g2")
+                .send(
+                        new SwitchEvent("Q0", OPEN, 5_000L, true),
+                        new SwitchEvent("Q0", CLOSED, 4_000L, true),
+                        new SwitchEvent("Q0", OPEN, 1_000L, true));
+
+        assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE EVENT", "OPEN EVENT");
+        assertThat(movements).map(movement -> movement.source().timeTagMs()).containsExactly(5_000L, 4_000L, 1_000L);
+    }
+
+    @Test
+    void untaggedTripInABacklogIsPossibleAndCountsAsATrip() {
+        owner.send(createUnknown(), createEvent(OPEN, null), createEvent(CLOSED, null));
+        startOwner("g2").send(new SwitchEvent("Q0", OPEN, null, true), createReadings(PointValue.OPEN));
+
+        assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE EVENT", "OPEN POSSIBLE");
+        assertThat(findOpenBreaker().cause()).isEqualTo(OpenSwitch.Cause.TRIPPED);
+    }
+
+    @Test
+    void overtakenEventCompletesItsInferredMovement() {
+        owner.send(new ChangedReading("Q0", PointValue.OPEN));
+        owner.send(createEvent(OPEN, null));
+        owner.send(createUnknown(), createEvent(CLOSED, null));
+
+        assertThat(describeMovements()).containsExactly("OPEN INFERRED", "CLOSE EVENT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, POSSIBLE", "16000, EVENT"})
+    void eventAgainstAnUncompletedInferenceIsPossibleWhileItMayBeOvertaken(long delayMs, String certainty) {
+        owner.send(new ChangedReading("Q0", PointValue.OPEN));
+        interlock.advanceSilently(delayMs);
+        owner.send(createUnknown(), createEvent(CLOSED, null));
+
+        assertThat(describeMovements()).containsExactly("OPEN INFERRED", "CLOSE " + certainty);
+    }
+
+    @Test
+    void lateTripAndRecloseAreRecordedWithoutChangingTheReading() {
+        startOwner("g2").send(createReadings(PointValue.CLOSED));
+        owner.send(createUnknown(), createEvent(OPEN, 1L));
+        owner.send(createEvent(CLOSED, 2L));
+
+        assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE INFERRED");
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+        assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
+    }
+
+    @Test
+    void boundsItsTables() {
+        for (long tag = 0; tag < 300; tag++) {
+            new Owner("g2").send(createEvent(CLOSED, tag));
+            owner.send(
+                    new StreamRecord.Contradiction("Q0", (int) tag, PointValue.OPEN),
+                    new StreamRecord.Contradiction("point" + tag, 0, PointValue.OPEN));
+        }
+
+        OwnershipTable.Snapshot snapshot = interlock.getState().createSnapshot().ownership();
+        assertThat(snapshot.cursors()).hasSize(256).anyMatch(cursor -> cursor.runId() == owner.runId);
+        assertThat(snapshot.events().getFirst().taggedEvents()).hasSize(32);
+        assertThat(getOwner().contradictions()).hasSize(2);
+    }
+
+    @Test
+    void contradictionOutlastsAGrantButNotItsPoint() {
+        owner.send(new StreamRecord.Contradiction("V", 0, PointValue.DEAD));
+        startOwner("g2");
+        assertThat(getOwner().contradictions()).hasSize(1);
+
+        interlock.approveChange(interlock.proposeModel(createBay().buildDefinition()));
+
+        assertThat(getOwner().contradictions()).isEmpty();
+    }
+
+    private static TestNetworkBuilder createBay() {
+        return new TestNetworkBuilder().addSource("source", "bus").addBreaker("Q0", "bus", "stub", CLOSED);
+    }
+
+    private static TestNetworkBuilder createNetwork() {
+        return createBay().addSensor("V", "stub");
+    }
+
+    private Owner startOwner(String gateway) {
+        interlock.getDecider().decideReport(new EntryContent.GrantOwner(gateway, List.of("A")));
+        Owner started = new Owner(gateway);
+        started.send(new StreamRecord.Started(1, getOwner().epoch(), 10_000));
+        return started;
+    }
+
+    private StationOwner getOwner() {
+        return interlock.getState().getOwnership().findOwner("A");
+    }
+
+    private OpenSwitch findOpenBreaker() {
+        return interlock
+                .getState()
+                .findOpenSwitch(interlock.getState().getModel().getPoints().requireIndex("Q0"));
+    }
+
+    private static FullReadings createReadings(PointValue position) {
+        return new FullReadings(
+                CATALOG, List.of(new PointReading("Q0", position), new PointReading("V", PointValue.DEAD)), List.of());
+    }
+
+    private static ChangedReading createUnknown() {
+        return new ChangedReading("Q0", PointValue.UNCONFIRMED);
+    }
+
+    private static SwitchEvent createEvent(Position position, Long timeTagMs) {
+        return new SwitchEvent("Q0", position, timeTagMs, false);
+    }
+
+    private List<String> describeMovements() {
+        InterlockState replay = new InterlockState(interlock.getModels());
+        interlock.getEntries().stream()
+                .flatMap(entry -> replay.applyEntry(entry, entry.term()).events().stream())
+                .filter(event -> event.resource() instanceof Movement)
+                .forEach(event -> movements.add((Movement) event.resource()));
+        return movements.stream()
+                .map(movement -> movement.action() + " " + movement.source().certainty())
+                .toList();
+    }
+}
