@@ -9,6 +9,7 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.protocol.gateway.GatewayToReplica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -22,6 +23,7 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
     private int backlogFrameCount;
     private int oldReplyCount = 1;
     private int windowStallMs;
+    private boolean mirrorsOriginator;
 
     /** Test frames overtake the send queue. */
     @ParameterizedTest
@@ -97,6 +99,35 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 40, 0, 1", "300, 0, 0, 3", "0, 20, 60, 2"})
+    void mirroredOriginatorIdentifiesEachOldReply(
+            int startDelayMs, int frameIntervalMs, int frameCount, int replyCount) {
+        mirrorsOriginator = true;
+        backlogFrameCount = frameCount;
+        oldReplyCount = replyCount;
+        startRepeatingStation(startDelayMs, frameIntervalMs);
+
+        assertThat(measureFreshOpenDurationMs()).isZero();
+        assertStaysFresh("A", 5_000);
+        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
+        assertThat(station.connectionCount).isOne();
+    }
+
+    @Test
+    void reportsAStationThatDoesNotMirrorTheOriginator() {
+        station.interrogationHandler = request -> station.answerInterrogation(request.withOriginatorAddress(0));
+        dialStation(Map.of("mirrorsOriginator", true));
+        runForMs(5_000);
+
+        assertThat(leader.getWatermarks("A")).isEmpty();
+        assertThat(leader.listMessages(GatewayToReplica.LinkProblemReport.class)
+                        .getLast()
+                        .problemsByStation()
+                        .get("A"))
+                .contains("remove mirrorsOriginator");
+    }
+
     /** A station with k = 8 waits for the acknowledgement of its first frames, before its old reply. */
     @Test
     void oldReplyBehindAFullSmallWindowCountsForNoPoll() {
@@ -136,11 +167,11 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
                         AsduType.M_ME_NC_1, Cause.SPONTANEOUS, 3, Float.floatToIntBits(132), 0));
             }
             for (int index = 0; index < oldReplyCount; index++) {
-                queueReply(InformationObject.DOUBLE_OFF);
+                queueReply(InformationObject.DOUBLE_OFF, mirrorsOriginator ? 100 + index : 0);
             }
             ticksUntilSend[0] = startDelayMs;
         };
-        station.interrogationHandler = request -> queueReply(InformationObject.DOUBLE_ON);
+        station.interrogationHandler = request -> queueReply(InformationObject.DOUBLE_ON, request.originatorAddress());
         sender.schedulePeriodically(MILLISECONDS.toNanos(1), () -> {
             if (--ticksUntilSend[0] <= 0 && station.isStarted() && !sendQueue.isEmpty()) {
                 station.sendAsdu(sendQueue.remove());
@@ -148,11 +179,12 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
                         windowStallMs > 0 && ++sentCount[0] == backlogFrameCount ? windowStallMs : frameIntervalMs;
             }
         });
-        dialStation(Map.of());
+        dialStation(Map.of("mirrorsOriginator", mirrorsOriginator));
     }
 
-    private void queueReply(int position) {
-        Asdu request = Asdu.createInterrogation(FakeOutstation.COMMON_ADDRESS, Asdu.GENERAL_INTERROGATION);
+    private void queueReply(int position, int originatorAddress) {
+        Asdu request = Asdu.createInterrogation(FakeOutstation.COMMON_ADDRESS, Asdu.GENERAL_INTERROGATION)
+                .withOriginatorAddress(originatorAddress);
         station.setReply(AsduType.M_DP_NA_1, 1, position, 0);
         sendQueue.add(request.createReply(Cause.ACTIVATION_CONFIRMATION, false));
         sendQueue.addAll(station.repliesByAddress.values());

@@ -384,6 +384,9 @@ final class DataTransfer {
                 poller.restartTimeout(nowNs);
             }
         }
+        if (addressed != null && addressed.isReceivingRelayedReply(nowNs)) {
+            return false;
+        }
         if (addressed != null && addressed.isOutstanding()) {
             return addressed.isOwnReplyCause(cause);
         }
@@ -439,6 +442,7 @@ final class DataTransfer {
                 commonAddress,
                 settings,
                 new PollSchedule(sender, driver.random(), intervalNs, nowNs),
+                driver.random(),
                 sendTimeNs -> applyPoll(commonAddress, sendTimeNs),
                 nowNs);
         pollQueue.add(poller);

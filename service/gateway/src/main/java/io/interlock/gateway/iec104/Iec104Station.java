@@ -53,6 +53,7 @@ public record Iec104Station(
         @Nullable List<Integer> relayedTypes,
         @Nullable EventQueue eventQueue,
         @Nullable Integer maxCacheAgeMs,
+        @Nullable Boolean mirrorsOriginator,
         DialOptions.@Nullable ForeignCertificate certificate,
         @Nullable List<String> cipherSuites) {
     public Iec104Station {
@@ -85,6 +86,10 @@ public record Iec104Station(
             throw new InvalidInputException(
                     "eventQueue is 'shared', but a station with a proxyAddress needs 'exclusive' or 'perConnection'");
         }
+        if (Boolean.TRUE.equals(mirrorsOriginator) && Boolean.FALSE.equals(interrogationTermination)) {
+            throw new InvalidInputException(
+                    "mirrorsOriginator needs ACTCON and ACTTERM, but interrogationTermination is false");
+        }
         checkNumber("interrogationGroup", interrogationGroup, 1, Asdu.MAX_INTERROGATION_GROUP);
         checkNumber("interrogationIntervalMs", interrogationIntervalMs, 100, 1500);
         checkNumber("clockSyncIntervalSeconds", clockSyncIntervalSeconds, 1, 7 * 24 * 3600);
@@ -94,7 +99,7 @@ public record Iec104Station(
     public static Iec104Station of(String station, String address) {
         return new Iec104Station(
                 station, address, null, false, null, null, null, null, null, null, null, null, null, null, null, null,
-                null, null, null, null, null, null, null, null, null);
+                null, null, null, null, null, null, null, null, null, null);
     }
 
     /** Returns a copy in which {@code settings}, by their names in the configuration file, are replaced. */
@@ -178,6 +183,10 @@ public record Iec104Station(
 
     boolean expectsInterrogationTermination() {
         return requireNonNullElse(interrogationTermination, true);
+    }
+
+    boolean hasMirroredOriginator() {
+        return requireNonNullElse(mirrorsOriginator, false);
     }
 
     boolean readsMissingPoints() {

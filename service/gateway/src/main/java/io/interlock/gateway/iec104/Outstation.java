@@ -113,6 +113,7 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         pair.requireEqual(
                 "interrogationIntervalMs", settings -> requireNonNullElse(settings.interrogationIntervalMs(), 0));
         pair.requireEqual("originatorAddress", Iec104Station::getOriginatorAddress);
+        pair.requireEqual("mirrorsOriginator", Iec104Station::hasMirroredOriginator);
         pair.requireEqual("readMissingPoints", Iec104Station::readsMissingPoints);
     }
 

@@ -13,11 +13,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Polls one common address, and applies its monitoring data. Only a poll proves freshness, as of the time at which it
- * was sent. Replies carry no request id, so one poll is outstanding at a time, and after a timeout no reply on this
+ * was sent. Replies need not carry a request id, so one poll is outstanding at a time, and after a timeout no reply on this
  * connection is trusted: a late one would otherwise count for a later request.
  */
 final class Poller {
@@ -37,6 +38,10 @@ final class Poller {
     private final MissingPointReader reader;
     private final UnterminatedReply unterminatedReply = new UnterminatedReply();
     private final AmbiguousRequests ambiguousRequests = new AmbiguousRequests();
+
+    /** Replaces {@link #ambiguousRequests} if the station mirrors originator addresses. */
+    private final @Nullable OriginatorMatcher originators;
+
     private final Map<Integer, PolledObject> objectsByAddress = new LinkedHashMap<>();
 
     /** Data before the confirmation. It belongs to the reply only if the termination follows without a confirmation. */
@@ -72,6 +77,7 @@ final class Poller {
             int commonAddress,
             Iec104Station settings,
             PollSchedule schedule,
+            RandomGenerator random,
             LongConsumer completionListener,
             long nowNs) {
         this.sender = sender;
@@ -80,6 +86,7 @@ final class Poller {
         this.schedule = schedule;
         this.completionListener = completionListener;
         reader = new MissingPointReader(sender, commonAddress, settings.getOriginatorAddress());
+        originators = settings.hasMirroredOriginator() ? new OriginatorMatcher(random) : null;
         lastCompletionNs = nowNs;
     }
 
@@ -153,14 +160,18 @@ final class Poller {
 
     /** Records that {@code request} for a common address without a poll is sent now. */
     void addAmbiguousRequest(Asdu request, long nowNs) {
-        if (phase != Phase.TIMED_OUT && !objectsByAddress.isEmpty() && coversPolledPoints(request)) {
+        if (originators != null) {
+            originators.recordRelayedRequest(request);
+        } else if (phase != Phase.TIMED_OUT && !objectsByAddress.isEmpty() && coversPolledPoints(request)) {
             ambiguousRequests.addInterrogation(request.commonAddress(), nowNs);
         }
     }
 
     /** Records that the next reply may answer a poll of the previous connection. */
     void expectOldReply(long nowNs) {
-        ambiguousRequests.addUndatedRequest(nowNs);
+        if (originators == null) {
+            ambiguousRequests.addUndatedRequest(nowNs);
+        }
     }
 
     void removeAmbiguousRequests(int respondingAddress) {
@@ -241,6 +252,20 @@ final class Poller {
         if (responseQualifier != qualifier || response.cause() == Cause.DEACTIVATION_CONFIRMATION) {
             return isTermination && isOwnReplyCause(responseQualifier);
         }
+        if (originators != null && phase != Phase.TIMED_OUT) {
+            if (!isOutstanding() || !originators.matchesResponse(response)) {
+                if (phase == Phase.CONFIRMED) {
+                    discardReply();
+                }
+                return originators.acceptForeignResponse(response, nowNs);
+            }
+            // Data before the confirmation may be the end of any other reply.
+            if (phase == Phase.REQUESTED
+                    && !response.isRejection()
+                    && (isTermination || !originators.canDateReply(nowNs))) {
+                discardReply();
+            }
+        }
         lastResponseNs = nowNs;
         // The previous poll may have ended before its termination arrived.
         boolean isLateTermination = isTermination
@@ -279,6 +304,11 @@ final class Poller {
         return response.isRejection()
                 && !reader.acceptRelayedResponse(address)
                 && (reader.acceptResponse(address, nowNs) || reader.acceptOverdueResponse(address));
+    }
+
+    /** Returns true if the data that arrives now is known to answer an interrogation of another master that replaced no poll. */
+    boolean isReceivingRelayedReply(long nowNs) {
+        return originators != null && phase != Phase.CONFIRMED && originators.isRelayingReply(nowNs);
     }
 
     /** Returns true if data with {@code cause} answers an interrogation that the gateway originated. */
@@ -349,6 +379,9 @@ final class Poller {
         if (phase == Phase.IDLE && !sender.isWindowOpen()) {
             return "waits for the send window; raise k in the link settings";
         }
+        if (originators != null && originators.hasForeignResponse()) {
+            return "is answered with another originator address; if the station does not mirror it, remove mirrorsOriginator";
+        }
         boolean hasReply = phase == Phase.CONFIRMED || !earlyValues.isEmpty();
         if (schedule.isTooSlow()
                 || phase == Phase.READING
@@ -372,6 +405,11 @@ final class Poller {
                 waitingRelayedRequest,
                 Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier())
                         .withOriginatorAddress(settings.getOriginatorAddress()));
+        if (originators != null && isRelayed) {
+            originators.startRelayedPoll(request);
+        } else if (originators != null) {
+            request = request.withOriginatorAddress(originators.startPoll());
+        }
         waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
         ambiguousRequests.addPoll(nowNs);
@@ -429,6 +467,9 @@ final class Poller {
         phase = Phase.IDLE;
         rejection = null;
         lastCompletionNs = nowNs;
+        if (originators != null && !isRelayed) {
+            originators.recordOwnReplyEnd();
+        }
         if (!isSurplusReply) {
             schedule.recordReply(nowNs);
         }

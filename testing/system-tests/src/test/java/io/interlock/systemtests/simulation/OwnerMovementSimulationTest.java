@@ -111,7 +111,9 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
         cluster.world.healWithBackoff();
         cluster.runForMs(20_000);
 
-        assertThat(describeMovements(BREAKER)).map(text -> text.substring(0, text.indexOf(' '))).containsExactly("OPEN", "CLOSE");
+        assertThat(describeMovements(BREAKER))
+                .map(text -> text.substring(0, text.indexOf(' ')))
+                .containsExactly("OPEN", "CLOSE");
     }
 
     @ParameterizedTest
