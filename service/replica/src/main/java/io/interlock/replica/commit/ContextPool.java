@@ -1,11 +1,18 @@
 package io.interlock.replica.commit;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.decider.StateQueries;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateVersion;
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lends evaluation contexts: {@link InterlockState}s whose indexes and search arrays outlast one task. The most recently
@@ -13,7 +20,10 @@ import java.util.function.Function;
  * be half updated, and a leader may later trust them. Thread-safe.
  */
 public final class ContextPool {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ContextPool.class);
+
     private final ModelCache models;
+    private final AtomicBoolean isRefreshing = new AtomicBoolean();
     private final ArrayDeque<InterlockState> idleContexts = new ArrayDeque<>();
 
     /** The idle and the lent contexts. */
@@ -25,17 +35,33 @@ public final class ContextPool {
 
     /** Returns the result of {@code task} on {@code version}. The task must not retain its argument. */
     public <T> T runOn(StateVersion version, Function<InterlockState, T> task) {
-        return runTask(lendContext(false, 0), version, task);
+        return runTask(lendNewest(), version, task);
     }
 
-    /** As {@link #runOn}, with the least recently used context, or with a new one while there are fewer than {@code minCount}. */
-    public <T> T runOnOldest(int minCount, StateVersion version, Function<InterlockState, T> task) {
-        return runTask(lendContext(true, minCount), version, task);
+    /**
+     * Updates the indexes of the least recently used context on {@code executor}, or builds a new one while there are fewer
+     * than {@code minCount}. It does nothing while an update is running.
+     */
+    public void refreshOldest(int minCount, Supplier<StateVersion> versionSupplier, Executor executor) {
+        if (isRefreshing.compareAndSet(false, true)) {
+            executor.execute(() -> {
+                try {
+                    InterlockState context = lendOldest(minCount);
+                    if (context != null) {
+                        var unused = runTask(context, versionSupplier.get(), StateQueries::updateIndexes);
+                    }
+                } catch (RuntimeException e) {
+                    LOGGER.error("Cannot update the indexes of an evaluation context", e);
+                } finally {
+                    isRefreshing.set(false);
+                }
+            });
+        }
     }
 
     /** Removes the most recently used context for good. The caller must move it to a version. */
     public synchronized InterlockState takeContext() {
-        InterlockState context = lendContext(false, 0);
+        InterlockState context = lendNewest();
         contextCount--;
         return context;
     }
@@ -61,12 +87,18 @@ public final class ContextPool {
         }
     }
 
-    private synchronized InterlockState lendContext(boolean prefersOldest, int minCount) {
-        if (idleContexts.isEmpty() || contextCount < minCount) {
-            contextCount++;
-            return new InterlockState(models);
-        }
-        return prefersOldest ? idleContexts.removeLast() : idleContexts.removeFirst();
+    private synchronized InterlockState lendNewest() {
+        return idleContexts.isEmpty() ? createContext() : idleContexts.removeFirst();
+    }
+
+    /** Returns null if all contexts are in use, and there are enough. */
+    private synchronized @Nullable InterlockState lendOldest(int minCount) {
+        return contextCount < minCount ? createContext() : idleContexts.pollLast();
+    }
+
+    private InterlockState createContext() {
+        contextCount++;
+        return new InterlockState(models);
     }
 
     private synchronized void returnContext(InterlockState context, boolean isIntact) {

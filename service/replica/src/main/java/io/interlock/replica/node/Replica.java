@@ -351,7 +351,9 @@ public final class Replica implements LogListener {
 
     private void refreshContext() {
         if (statusTracker.hasRecentState()) {
-            workers.refreshContext(context.committed()::getAppliedVersion, environment.backgroundExecutor());
+            workers.refreshContext(
+                    sequencer != null ? sequencer::getSpeculativeVersion : context.committed()::getAppliedVersion,
+                    environment.backgroundExecutor());
         }
     }
 

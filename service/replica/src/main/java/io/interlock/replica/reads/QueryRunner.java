@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.archive.Archive;
 import io.interlock.archive.audit.StateReplayer;
+import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
 import io.interlock.replica.Backup;
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 /** Admits reads from any thread, and runs each on the thread that suits its cost. */
 public final class QueryRunner {
     private static final int MAX_PENDING_STATE_QUERIES_PER_USER = 2_048;
+    private static final long CONTEXT_REFRESH_INTERVAL_MS = 200;
 
     private final ReplicaContext context;
     private final StatusTracker statusTracker;
@@ -35,19 +37,34 @@ public final class QueryRunner {
     private final AdmissionLimiter backupLimiter = new AdmissionLimiter(1);
     private final Map<QueryClass, WorkerGroup> workerGroups = new ConcurrentHashMap<>();
 
+    private long lastRefreshLogTimeMs;
+
     private record WorkerGroup(AdmissionLimiter limiter, QueryScheduler scheduler) {}
 
     public QueryRunner(ReplicaContext context, StatusTracker statusTracker) {
         this.context = context;
         this.statusTracker = statusTracker;
         contexts = new ContextPool(context.environment().models());
-        context.committed().addEntryListener((applied, entryBytes) -> {
-            if (applied.effects().modelChanged()) {
-                contexts.clear();
-            }
-        });
+        context.committed().addEntryListener((applied, entryBytes) -> maintainContexts(applied));
         replayer = new StateReplayer(
                 context.environment().history(), context.environment().models());
+    }
+
+    /** Keeps a preview from having to build or catch up a permit index. Runs on the thread of the committed state. */
+    private void maintainContexts(AppliedEntry applied) {
+        if (applied.effects().modelChanged()) {
+            // They would otherwise take the spare contexts of the workers.
+            contexts.clear();
+        }
+        long logTimeMs = applied.entry().logTimeMs();
+        if (Math.abs(logTimeMs - lastRefreshLogTimeMs) >= CONTEXT_REFRESH_INTERVAL_MS
+                && statusTracker.hasRecentState()) {
+            lastRefreshLogTimeMs = logTimeMs;
+            contexts.refreshOldest(
+                    1,
+                    context.committed()::getAppliedVersion,
+                    context.environment().backgroundExecutor());
+        }
     }
 
     public <T> CompletableFuture<T> queryState(

@@ -1,6 +1,5 @@
 package io.interlock.replica.workers;
 
-import io.interlock.core.decider.StateQueries;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateVersion;
 import io.interlock.replica.commit.ContextPool;
@@ -8,23 +7,18 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The threads that search for the leader and verify for a follower, and their evaluation contexts. The contexts are kept
  * close to the committed state, so that neither a burst nor a new leader waits for a permit index. Thread-safe.
  */
 public final class StateWorkers {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StateWorkers.class);
 
     private final List<Worker> workers;
     private final ContextPool contexts;
     private final AtomicInteger urgentTaskCount = new AtomicInteger();
-    private final AtomicBoolean isRefreshing = new AtomicBoolean();
 
     private record Worker(Executor thread, AtomicInteger pendingTaskCount) {}
 
@@ -62,20 +56,9 @@ public final class StateWorkers {
         return urgentTaskCount.get() > 0;
     }
 
-    /** Updates the indexes of the least recently used context on {@code executor}, unless an update is running. */
+    /** As {@link ContextPool#refreshOldest}, for one context more than there are workers, which a new leader takes. */
     public void refreshContext(Supplier<StateVersion> versionSupplier, Executor executor) {
-        if (isRefreshing.compareAndSet(false, true)) {
-            executor.execute(() -> {
-                try {
-                    var unused = contexts.runOnOldest(
-                            workers.size() + 1, versionSupplier.get(), StateQueries::updateIndexes);
-                } catch (RuntimeException e) {
-                    LOGGER.error("Cannot update the indexes of an evaluation context", e);
-                } finally {
-                    isRefreshing.set(false);
-                }
-            });
-        }
+        contexts.refreshOldest(workers.size() + 1, versionSupplier, executor);
     }
 
     private synchronized void submitTask(Runnable task, Runnable onEnd) {

@@ -16,6 +16,8 @@ import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.StateWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,11 +69,26 @@ class ContextPoolTest {
 
     @Test
     void growsToTheMinimumAndThenRefreshesInTurn() {
-        List<InterlockState> contexts = Stream.generate(() -> pool.runOnOldest(3, initial, context -> context))
-                .limit(6)
-                .toList();
+        List<InterlockState> contexts = new ArrayList<>();
+        for (int count = 0; count < 6; count++) {
+            pool.refreshOldest(3, () -> initial, Runnable::run);
+            contexts.add(getNextContext());
+        }
 
         assertThat(contexts.subList(0, 3)).doesNotHaveDuplicates().isEqualTo(contexts.subList(3, 6));
+    }
+
+    @Test
+    void runsOneRefreshAtATime() {
+        ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        pool.refreshOldest(1, () -> initial, tasks::add);
+        pool.refreshOldest(1, () -> initial, tasks::add);
+        assertThat(tasks).hasSize(1);
+
+        tasks.remove().run();
+        pool.refreshOldest(1, () -> initial, tasks::add);
+
+        assertThat(tasks).hasSize(1);
     }
 
     private InterlockState getNextContext() {

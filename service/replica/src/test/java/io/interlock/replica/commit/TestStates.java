@@ -16,13 +16,13 @@ import java.util.List;
 public final class TestStates {
     private TestStates() {}
 
-    /** Returns a state with the operator alice and the breaker Q0, which has never reported. */
+    /** Returns a state with the operator and administrator alice and the breaker Q0, which has never reported. */
     public static InterlockState createSingleBreakerState() {
         ModelDefinition model = new TestNetworkBuilder()
                 .addBreaker("Q0", "bus", "bay", Position.OPEN)
                 .buildDefinition();
-        EntryContent.Account account =
-                new EntryContent.Account(new User("alice", List.of(Role.OPERATOR), true, List.of(), false), List.of());
+        EntryContent.Account account = new EntryContent.Account(
+                new User("alice", List.of(Role.OPERATOR, Role.ADMINISTRATOR), true, List.of(), false), List.of());
         byte[] snapshot = ReplicaSnapshot.encodeInitialSnapshot(
                 new EntryContent.Bootstrap(1, ModelCodec.encodeModel(model), RuleModes.DEFAULTS, List.of(account)), 0);
         return BinaryCodec.decode(snapshot, ReplicaSnapshot.class)
