@@ -31,14 +31,15 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Requests that exceed the work limit of the state thread, while the leader's worker is paused. All durations are
- * simulated time. The check of a portable earth at n0 must follow the whole chain of transformers to the source:
+ * simulated time. The check of a portable earth at n0 must follow the whole chain of transformers to the source, and
+ * once node by node, because no contraction serves the search for a boundary load:
  *
  * <pre>
  * n0 --T0-- n1 --T1-- ... source G        bus --Q0-- bay
  * </pre>
  */
 class HardRequestsTest {
-    private static final int TRANSFORMER_COUNT = 16_000;
+    private static final int TRANSFORMER_COUNT = 48_000;
     private static final long ANSWER_DEADLINE_MS = 250;
     private static final ModelDefinition MODEL = createModel();
 

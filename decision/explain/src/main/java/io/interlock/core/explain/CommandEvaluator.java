@@ -95,6 +95,7 @@ public final class CommandEvaluator {
     public Verdict checkRequest(CommandRequest request) {
         Command command = request.command();
         String permitId = request.permitId();
+        state.getKernel().getGraphs().reduceBacklog();
         SwitchMovement movement = SwitchMovement.of(model, command);
         ProofSearch search = new ProofSearch(
                 state.getWorkspace(),

@@ -135,7 +135,7 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
 
     /** Names each disconnector that the opening puts under load in only some worlds. */
     private void addBypassWarnings(List<Reason> reasons, List<String> notes) {
-        Facts facts = new Facts(state);
+        Facts facts = new Facts(state).withCommandedDevice(movement.device());
         requireNonNull(BypassRemovalRule.getDomain(movement)
                         .listElements(facts, state.getWorkspace().traversal(), Long.MAX_VALUE))
                 .intStream()
@@ -157,7 +157,7 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
 
     /** Names a hold that the opening separates from an earth in some world, or the nearest one if that is undecided. */
     private void addHoldWarning(List<String> notes) {
-        Facts facts = new Facts(state);
+        Facts facts = new Facts(state).withCommandedDevice(movement.device());
         Solution solution = search.solveBriefly(
                 Rules.getRule(ReasonCode.TAGGED).defineEndangerment(movement, RuleScope.of(state.getModel())), facts);
         if (solution instanceof Solution.Proof) {

@@ -50,7 +50,7 @@ final class EvidencePath {
         this.state = state;
         this.movement = movement;
         model = state.getModel();
-        WorldSet allWorlds = new WorldSet(new Facts(state));
+        WorldSet allWorlds = new WorldSet(new Facts(state).withCommandedDevice(movement.device()));
         worlds =
                 dependency.activePoints().isEmpty() ? allWorlds : allWorlds.withValues(dependency.activePoints(), true);
         bound = dependency.isUndecided() ? Truth.UNCERTAIN : Truth.TRUE;

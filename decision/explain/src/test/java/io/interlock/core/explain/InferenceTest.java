@@ -2,6 +2,7 @@ package io.interlock.core.explain;
 
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
+import static io.interlock.core.kernel.logic.Formula.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
@@ -172,13 +173,17 @@ class InferenceTest {
     void omitsNoElementFromAGridWideEnumeration() {
         forEachState(() -> {
             int feature = random.nextBoolean() ? Feature.TRAVELING_DISCONNECTOR : Feature.UNKNOWN_DISCONNECTOR;
-            Formula.Quantifier exists = (Formula.Quantifier)
-                    Frame.CONDUCTING.exists(selectNode(), feature, Feature.NONE, device -> Formula.of(true));
+            Formula.Quantifier exists = (Formula.Quantifier) Frame.CONDUCTING.exists(
+                    selectNode(),
+                    feature,
+                    Feature.NONE,
+                    device -> allOf(mayCarryCurrent(device), not(isBypassed(device))));
             Support.Recorder recorder = new Support.Recorder();
             List<Step> proof = List.of(new Step.Enumeration(exists.domain(), true), new Step.Contradiction());
             if (ProofChecker.checkProof(
                     exists, new WorldSet(new Facts(state).withRecorder(recorder)), proof, traversal, Long.MAX_VALUE)) {
-                assertThat(holdsIn(exists, new WorldSet(new Facts(state)))).isFalse();
+                WorldSet world = new WorldSet(new Facts(state)).withValues(selectPoints(), true);
+                assertThat(holdsIn(exists, world)).isFalse();
                 assertThat(new Support(recorder).agreesWith(new Facts(state)))
                         .isEqualTo(feature == Feature.UNKNOWN_DISCONNECTOR);
             }
@@ -258,6 +263,21 @@ class InferenceTest {
         });
     }
 
+    /** A domain may omit a disconnector for which this is false. */
+    private Formula mayCarryCurrent(int disconnector) {
+        Frame open = Frame.CONDUCTING.withPosition(disconnector, false);
+        return allOf(
+                open.reaches(model.getNode1(disconnector), Feature.INFEED),
+                open.reaches(model.getNode2(disconnector), Feature.INFEED));
+    }
+
+    private Formula isBypassed(int disconnector) {
+        return Frame.CONDUCTING
+                .withView(View.SWITCHES_ONLY)
+                .withPosition(disconnector, false)
+                .connects(model.getNode1(disconnector), model.getNode2(disconnector));
+    }
+
     private Formula createFormula() {
         int start = selectNode();
         int features = FEATURES.get(random.nextInt(2, FEATURES.size()));
@@ -271,6 +291,7 @@ class InferenceTest {
                         Feature.UNKNOWN_DISCONNECTOR,
                         Feature.NONE,
                         device -> allOf(
+                                mayCarryCurrent(device),
                                 bay.withPosition(device, true).connects(start, model.getNode1(device)),
                                 sign.apply(Frame.CONDUCTING
                                         .withPosition(device, false)

@@ -9,7 +9,7 @@ import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.NodeGraph;
+import io.interlock.core.kernel.logic.SingleNodeGraph;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
@@ -57,7 +57,7 @@ class BarrierTest {
                         .as("%s under %s", atom, assumptions)
                         .noneMatch(node -> barrier.nodes().contains(node.intValue())
                                 || worlds.hasFeature(atom.frame(), node, barrier.features(), Truth.TRUE)
-                                || NodeGraph.of(worlds.getFacts())
+                                || SingleNodeGraph.of(worlds.getFacts())
                                         .isAnyTarget(worlds, atom.frame(), node, barrier.partialAtoms()));
             }
         }

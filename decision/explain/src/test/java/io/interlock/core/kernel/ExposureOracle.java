@@ -117,7 +117,7 @@ final class ExposureOracle {
         return IntStream.range(0, model.getSwitchCount())
                 .filter(device ->
                         model.getSwitchKind(device) == SwitchKind.DISCONNECTOR && facts.hasAnyFlag(device, statusFlag))
-                .filter(device -> statusFlag != Status.IN_TRAVEL || mayCarryCurrent(device))
+                .filter(this::mayCarryCurrent)
                 .filter(device -> side.contains(model.getNode1(device)) || side.contains(model.getNode2(device)))
                 .flatMap(device -> IntStream.of(model.getNode1(device), model.getNode2(device)));
     }

@@ -199,6 +199,7 @@ class ExposureRowsTest {
         int checkRegions(SplittableRandom random) {
             Prover prover = random.nextBoolean() ? createSearch() : claim -> List.of();
             Traversal traversal = new Traversal(scenario.getModel(), new RandomStepCounter(random));
+            traversal.getGraphs().setNodeStepLimit(random.nextBoolean() ? 0 : 512);
             ExposedRegions regions =
                     new ExposedRegions(getMovement(command), getFacts(), new ClaimChecker(prover, traversal));
             SwitchMovement permitted = getMovement(permit);

@@ -62,6 +62,35 @@ class SilentAreaTest {
         assertThat(listUnprovenPermits(scenario)).containsOnly("P-INSIDE");
     }
 
+    /** Opening B removes the bypass of D, which the close of P loads through the line. Both sides of B exceed a short search. */
+    @Test
+    void findsTheDispatchedCloseBehindALineOfALargeSwitchyard() {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addDisconnector("D", "a", "b", Position.OPEN)
+                .addBreaker("B1", "a", "c", Position.CLOSED)
+                .addBreaker("B", "c", "d", Position.CLOSED)
+                .addBreaker("B2", "d", "b", Position.CLOSED)
+                .addLoad("D1", "a")
+                .addLoad("D2", "b");
+        for (String busbar : List.of("c", "d")) {
+            IntStream.range(0, 600)
+                    .forEach(index ->
+                            builder.addDisconnector("Q" + busbar + index, busbar, busbar + index, Position.CLOSED));
+        }
+        builder.selectStation("R")
+                .addBreaker("P", "r", "grid", Position.OPEN)
+                .addSource("G", "grid")
+                .addLine("L", "a", "r");
+        Scenario scenario = new Scenario(builder.buildDefinition())
+                .setReading("D", Reading.BAD_QUALITY)
+                .addPermit(closeDevice("P"), Phase.DISPATCHED)
+                .setReading("B2", Reading.STALE);
+
+        assertThat(scenario.checkCommand(openDevice("B")).reasons())
+                .map(Reason::code)
+                .containsExactly(ReasonCode.PERMIT_CONFLICT);
+    }
+
     @Test
     void permitsAnUndecidedOpeningWhoseViolationThePlainBoundsRefute() {
         Verdict verdict = checkOpeningAtLowLimit(createScenario(Position.CLOSED, BREAKER_COUNT - 1));

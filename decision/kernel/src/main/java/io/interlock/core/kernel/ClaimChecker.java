@@ -26,7 +26,14 @@ record ClaimChecker(Prover prover, Traversal traversal) {
     /** Returns the support of a valid proof of {@code claim}, or null. */
     @Nullable
     Support findSupport(Claim claim) {
-        return findSupport(claim, null);
+        if (!prover.expectsSupport(claim)) {
+            return isProven(claim) ? Support.UNWATCHABLE : null;
+        }
+        Support support = findSupport(claim, null);
+        if (support != null) {
+            prover.reportSupport(claim, support);
+        }
+        return support;
     }
 
     /** As {@link #findSupport(Claim)}, and passes the {@link Support#ofExactReads} of a valid proof to {@code readConsumer}. */

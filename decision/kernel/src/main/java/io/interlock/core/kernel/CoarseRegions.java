@@ -15,19 +15,21 @@ import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Adjacency;
-import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /** Finds the devices in those {@link ExposedRegions} that a short search cannot bound. It searches the coarse graph, without a limit. */
 final class CoarseRegions {
+    /** Enough to pass the switches of one bay. */
+    private static final int SUPPLY_CANDIDATE_STEP_LIMIT = 12;
+
     private final SwitchMovement movement;
     private final WorldSet worlds;
     private final Traversal traversal;
@@ -39,7 +41,7 @@ final class CoarseRegions {
 
     /**
      * @param points those in the region that have a permit or are in travel
-     * @param frontier the nodes outside it that it may reach through a switch other than a breaker
+     * @param frontier the nodes outside it to which an edge other than a breaker may lead
      */
     record Region(IntList points, IntList frontier) {}
 
@@ -58,11 +60,12 @@ final class CoarseRegions {
     /** Adds the points for the case that {@code near} does not reach {@code barrier}. An earthing switch has no {@code far} terminal. */
     void addSide(Exposure exposure, int near, int far, Barrier barrier, IntCollection points) {
         Frame frame = open.withView(exposure.view());
-        if (far != IdIndex.ABSENT && !maySupply(exposure, frame, near, far)) {
+        if (far != IdIndex.ABSENT && !maySupply(exposure, frame, far, IntSet.of(near))) {
             return;
         }
-        Side side = new Side(exposure.view(), near, barrier);
-        Region region = sides.computeIfAbsent(side, unused -> searchRegion(frame, IntList.of(near), barrier));
+        Barrier extended = far == IdIndex.ABSENT ? barrier : addSupplyNodes(exposure, frame, near, far, barrier);
+        Side side = new Side(exposure.view(), near, extended);
+        Region region = sides.computeIfAbsent(side, unused -> searchRegion(frame, IntList.of(near), extended));
         points.addAll(region.points);
         if (exposure.extent() == Extent.BAY) {
             points.addAll(bayPoints.computeIfAbsent(side, unused -> listBayPoints(region)));
@@ -86,8 +89,7 @@ final class CoarseRegions {
             graph.selectExits(vertices.getInt(number), exits);
             for (int index = exits.getFirstIndex(); index < exits.getEndIndex(); index++) {
                 int edge = exits.getEdge(index);
-                if (adjacency.getKind(edge) == EdgeKind.ISOLATOR
-                        && !traversal.hasVisited(graph.findVertex(adjacency.getTarget(edge)))
+                if (!traversal.hasVisited(graph.findVertex(adjacency.getTarget(edge)))
                         && worlds.getEdgeValue(bay, edge) != Truth.FALSE) {
                     region.frontier.add(adjacency.getTarget(edge));
                 }
@@ -106,14 +108,36 @@ final class CoarseRegions {
         return searchRegion(getBayFrame(), starts, Barrier.NONE).points;
     }
 
-    /** Returns false only if, in no world, {@code far} is separate from {@code near} and has what {@code exposure} asks of it. */
-    private boolean maySupply(Exposure exposure, Frame frame, int near, int far) {
-        Graph graph = selectGraph(frame);
+    /** Adds to {@code barrier} nodes that every path from {@code far} to its supply passes, so that the separate side lacks them. */
+    private Barrier addSupplyNodes(Exposure exposure, Frame frame, int near, int far, Barrier barrier) {
+        if (exposure.supplied() == NONE) {
+            return barrier;
+        }
+        IntList candidates = new IntArrayList();
+        traversal.visitRegion(
+                selectGraph(frame),
+                worlds,
+                frame,
+                IntList.of(far),
+                new Barrier(exposure.supplied(), IntSet.of(near), List.of()),
+                SUPPLY_CANDIDATE_STEP_LIMIT,
+                candidates::add);
+        IntSet nodes = new IntArraySet(barrier.nodes());
+        candidates.forEach(node -> {
+            if (node != near && !maySupply(exposure, frame, far, IntSet.of(near, node))) {
+                nodes.add(node);
+            }
+        });
+        return new Barrier(barrier.features(), nodes, barrier.partialAtoms());
+    }
+
+    /** Returns false only if, in no world, {@code far} has what {@code exposure} asks of it and reaches none of {@code avoidedNodes}. */
+    private boolean maySupply(Exposure exposure, Frame frame, int far, IntSet avoidedNodes) {
         int lacking = exposure.extent() == Extent.BOTH_LACKING ? exposure.lacking() : NONE;
-        IntPredicate lacksSupply = vertex -> exposure.supplied() != NONE
-                && !graph.hasFeature(worlds, frame, vertex, exposure.supplied(), Truth.UNCERTAIN);
-        Barrier barrier = new Barrier(lacking, IntSet.of(near), List.of());
-        return !traversal.visitRegion(graph, worlds, frame, IntList.of(far), barrier, Long.MAX_VALUE, lacksSupply);
+        Barrier barrier = new Barrier(lacking, avoidedNodes, List.of());
+        return exposure.supplied() == NONE
+                || traversal.mayReachFeature(
+                        selectGraph(frame), worlds, frame, far, barrier, exposure.supplied(), Long.MAX_VALUE);
     }
 
     private Graph selectGraph(Frame frame) {

@@ -47,6 +47,9 @@ final class ConflictCheck {
     /** Proofs for this many obligations usually cost less than the state rules without sensors. */
     private static final int MAX_DEFERRAL_COUNT = 4;
 
+    /** Short proofs for this many obligations usually cost less than the coarse regions. */
+    private static final int MAX_SHORT_PROOF_COUNT = 3;
+
     /** The steps for {@link ExposedRegions#excludesPermit} before the prover is asked. */
     private static final int SEPARATION_STEP_LIMIT = 128;
 
@@ -59,6 +62,7 @@ final class ConflictCheck {
     private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
     private int deferralCount;
+    private int shortProofCount;
 
     /** The groups whose regions a longer search cannot reduce. */
     private long boundedGroups;
@@ -240,12 +244,16 @@ final class ConflictCheck {
                 || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || ((groups & boundedGroups) == 0
+                        && shortProofCount++ < MAX_SHORT_PROOF_COUNT
+                        && checker.isLemmaProven(claim.formula(), view))
+                || ((groups & boundedGroups) == 0
                         && regions.excludesDevice(obligation.movement().device(), groups)
                         && (view.tripVersion() == Facts.NO_TRIPS
                                 || reclose.excludesDevice(obligation.movement().device(), groups)))
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || checker.isProven(claim)
-                || (checker.prover().requestsPermitProof(claim) && stillPasses.getAsBoolean());
+                || (checker.prover().requestsPermitProof(claim)
+                        && (stillPasses.getAsBoolean() || checker.isProven(claim)));
         return isSafe ? null : claim;
     }
 

@@ -10,6 +10,7 @@ import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import io.interlock.core.kernel.Exposure.Extent;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.SwitchMovement;
@@ -33,10 +34,8 @@ import java.util.Map;
 
 /** Finds, from the device of one movement, the devices whose permits have an {@link Exposure} to it. */
 final class ExposedRegions {
-    /** The steps for a side before and after the prover has tried to show that it is empty. */
+    /** The steps for a side before the prover has tried to show that it is empty. */
     private static final int SHORT_STEP_LIMIT = 48;
-
-    private static final int LONG_STEP_LIMIT = 512;
 
     /** A search without a barrier gets this fraction of the steps, because it ends only in a radial part of the grid. */
     private static final int RADIAL_LIMIT_DIVISOR = 4;
@@ -47,6 +46,9 @@ final class ExposedRegions {
     private final ClaimChecker checker;
     private final Frame open;
     private final int shortLimit;
+
+    /** A larger region is left to the {@link CoarseRegions}. */
+    private final int longLimit;
 
     /** The searches from one terminal so far, which several exposures share. */
     private final Int2ObjectMap<Region> sides = new Int2ObjectOpenHashMap<>();
@@ -74,8 +76,11 @@ final class ExposedRegions {
         worlds = new WorldSet(facts);
         open = Frame.CONDUCTING.withPosition(movement.device(), false);
         coarseRegions = new CoarseRegions(movement, worlds, checker.traversal());
+        longLimit = checker.traversal().getGraphs().getNodeStepLimit();
         // A small network needs no lemma, but only there can a test compare it with an exhaustive oracle.
-        shortLimit = Math.min(SHORT_STEP_LIMIT, facts.getModel().getNodes().size() / 8);
+        shortLimit = Math.min(
+                Math.min(SHORT_STEP_LIMIT, longLimit),
+                facts.getModel().getNodes().size() / 8);
     }
 
     /** Adds a superset of the exposed devices to the empty {@code points}, or returns false if that needs a long search. */
@@ -157,7 +162,8 @@ final class ExposedRegions {
     private boolean extendSides(Extent extent, boolean isUnlimited, IntCollection points) {
         IntList ends = new IntArrayList();
         points.forEach(point -> {
-            if (worlds.givesFeature(open, point, extent.disconnectorFeature, Truth.TRUE)) {
+            if (worlds.givesFeature(open, point, extent.disconnectorFeature, Truth.TRUE)
+                    && Domain.mayCarryCurrent(facts, open, point)) {
                 ends.addAll(IntList.of(
                         facts.getModel().getNode1(point), facts.getModel().getNode2(point)));
             }
@@ -167,7 +173,7 @@ final class ExposedRegions {
         }
         Frame frame = extent == Extent.BAY ? coarseRegions.getBayFrame() : movement.getFrameAfter();
         Barrier barrier = extent == Extent.BAY ? Barrier.NONE : new Barrier(SOURCE);
-        if (addRegion(searchRegion(frame, ends, barrier, LONG_STEP_LIMIT), points)) {
+        if (addRegion(searchRegion(frame, ends, barrier, longLimit), points)) {
             return true;
         } else if (isUnlimited) {
             points.addAll(coarseRegions.searchRegion(frame, ends, barrier).points());
@@ -188,7 +194,7 @@ final class ExposedRegions {
                                 new Side(exposure, near),
                                 unused -> checker.isLemmaProven(
                                         exposure.defineSides(open, near, far, facts.getModel()), facts)))
-                || addSideWithin(exposure, near, far, LONG_STEP_LIMIT, points)) {
+                || addSideWithin(exposure, near, far, longLimit, points)) {
             return true;
         } else if (isUnlimited) {
             coarseRegions.addSide(
@@ -251,7 +257,7 @@ final class ExposedRegions {
 
     /** An isolated zone that certainly has one held load has none that a switch could separate from it. */
     private List<Atom> listOtherHeldLoads(Frame zone, int terminal) {
-        return searchRegion(zone.withMode(Mode.CERTAIN), IntList.of(terminal), Barrier.NONE, LONG_STEP_LIMIT)
+        return searchRegion(zone.withMode(Mode.CERTAIN), IntList.of(terminal), Barrier.NONE, longLimit)
                 .nodes
                 .intStream()
                 .filter(node -> facts.hasTagFeature(node, HELD_LOAD))

@@ -2,6 +2,7 @@ package io.interlock.core.kernel;
 
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.network.Support;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,15 @@ public interface Prover {
         return 0;
     }
 
-    /** Reports that {@code conflict} has no proof, and returns whether to ask again for the proof that its permit still passes. */
+    /** Returns whether the proof of {@code claim}, which concerns a permit, is likely to have a support worth recording. */
+    default boolean expectsSupport(Claim claim) {
+        return true;
+    }
+
+    /** Reports the {@code support} that the check of a proof of {@code claim} has recorded. */
+    default void reportSupport(Claim claim, Support support) {}
+
+    /** Reports that {@code conflict} has no proof, and returns whether to ask again for the proof that its permit still passes, and then for its own. */
     default boolean requestsPermitProof(Claim conflict) {
         return false;
     }

@@ -105,10 +105,11 @@ public final class Contraction {
         return stations.getLabel(node) >= 0 && stations.getCoarseVertex(node) != IdIndex.ABSENT;
     }
 
-    public void selectRecord(Level level, int vertex, VertexRecord cursor) {
+    /** Unless {@code needsOpenBreakers}, the record may omit them. */
+    public void selectRecord(Level level, int vertex, boolean needsOpenBreakers, VertexRecord cursor) {
         int label = stations.getLabel(vertex);
         if (label < 0 && level != Level.STATION) {
-            components.selectRecord(~label, cursor);
+            components.selectRecord(~label, needsOpenBreakers, cursor);
         } else if (level == Level.COARSE && isCoarse(vertex)) {
             stations.selectCoarseRecord(vertex, cursor);
         } else {
@@ -122,7 +123,7 @@ public final class Contraction {
         if (label < 0 && level != Level.STATION) {
             return components.getPlainFeatures(~label) | (long) components.getPointFeatures(~label) << Integer.SIZE;
         }
-        selectRecord(level, vertex, cursor);
+        selectRecord(level, vertex, false, cursor);
         return cursor.getPlainFeatures() | (long) cursor.getPointFeatures() << Integer.SIZE;
     }
 

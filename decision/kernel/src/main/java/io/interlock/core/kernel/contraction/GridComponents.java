@@ -5,6 +5,8 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -23,13 +25,13 @@ final class GridComponents {
     private final int[] plainFeaturesByRoot;
     private final int[] pointFeaturesByRoot;
 
-    /** Linked lists of the leaders that have an exit or a variable point. */
+    /** Linked lists of the leaders that have an open breaker, an exit or a variable point. */
     private final int[] firstLeaderByRoot;
 
     private final int[] nextLeaders;
 
-    /** The records that have been requested since the last {@link #joinStations}, by root. */
-    private final int[][] wordsByRoot;
+    /** The records that have been requested since the last {@link #joinStations}: by root, or its complement with open breakers. */
+    private final Int2ObjectMap<int[]> records = new Int2ObjectOpenHashMap<>();
 
     private final VertexRecord.Builder builder = new VertexRecord.Builder();
     private final VertexRecord record = new VertexRecord();
@@ -43,7 +45,7 @@ final class GridComponents {
         pointFeaturesByRoot = new int[portCount];
         firstLeaderByRoot = new int[portCount];
         nextLeaders = new int[portCount];
-        wordsByRoot = new int[portCount][];
+
         Int2IntMap portByNode = new Int2IntOpenHashMap(portCount);
         for (int port = 0; port < portCount; port++) {
             portByNode.put(stations.nodeByPort[port], port);
@@ -66,7 +68,7 @@ final class GridComponents {
         Arrays.fill(plainFeaturesByRoot, 0);
         Arrays.fill(pointFeaturesByRoot, 0);
         Arrays.fill(firstLeaderByRoot, IdIndex.ABSENT);
-        Arrays.fill(wordsByRoot, null);
+        records.clear();
         for (int port = 0; port < roots.length; port++) {
             if (stations.leaderByPort[port] != port) {
                 joinPorts(port, stations.leaderByPort[port]);
@@ -78,7 +80,7 @@ final class GridComponents {
             roots[port] = root;
             plainFeaturesByRoot[root] |= stations.plainFeaturesByPort[port];
             pointFeaturesByRoot[root] |= stations.pointFeaturesByPort[port];
-            if (stations.hasElementsByPort[port]) {
+            if (stations.hasElementsByPort[port] || stations.hasOpenBreakersByPort[port]) {
                 nextLeaders[port] = firstLeaderByRoot[root];
                 firstLeaderByRoot[root] = port;
             }
@@ -97,18 +99,26 @@ final class GridComponents {
         return pointFeaturesByRoot[root];
     }
 
-    /** The record has no branch, and no exit that ends in the same component. */
-    void selectRecord(int root, VertexRecord cursor) {
-        if (wordsByRoot[root] == null) {
-            wordsByRoot[root] = joinRecords(root);
+    /** The record has no branch, and no exit that ends in the same component. Its open breakers are exits, or omitted. */
+    void selectRecord(int root, boolean hasOpenBreakers, VertexRecord cursor) {
+        int key = hasOpenBreakers ? ~root : root;
+        int[] words = records.get(key);
+        if (words == null) {
+            words = joinRecords(root, hasOpenBreakers);
+            records.put(key, words);
         }
-        cursor.setPosition(wordsByRoot[root], 0);
+        cursor.setPosition(words, 0);
     }
 
-    private int[] joinRecords(int root) {
+    private int[] joinRecords(int root, boolean hasOpenBreakers) {
         for (int leader = firstLeaderByRoot[root]; leader != IdIndex.ABSENT; leader = nextLeaders[leader]) {
+            if (!hasOpenBreakers && !stations.hasElementsByPort[leader]) {
+                continue;
+            }
             stations.selectRecord(stations.nodeByPort[leader], record);
-            for (int index = record.getFirstExitIndex(); index < record.getFirstBranchIndex(); index++) {
+            for (int index = hasOpenBreakers ? record.getFirstBreakerIndex() : record.getFirstExitIndex();
+                    index < record.getFirstBranchIndex();
+                    index++) {
                 int label = stations.getLabel(adjacency.getTarget(record.getElement(index)));
                 if (label >= 0 || roots[~label] != root) {
                     builder.exits.add(record.getElement(index));

@@ -31,6 +31,7 @@ final class StationComponents {
 
     final int[] pointFeaturesByPort;
     final boolean[] hasElementsByPort;
+    final boolean[] hasOpenBreakersByPort;
 
     private final NetworkState state;
     private final RecentTrips trips;
@@ -76,6 +77,7 @@ final class StationComponents {
         plainFeaturesByPort = new int[ports.size()];
         pointFeaturesByPort = new int[ports.size()];
         hasElementsByPort = new boolean[ports.size()];
+        hasOpenBreakersByPort = new boolean[ports.size()];
         labelByNode = new int[model.getNodes().size()];
         offsetByNode = new int[labelByNode.length];
         wordsByStation = new int[stationCount][];
@@ -125,6 +127,7 @@ final class StationComponents {
             plainFeaturesByPort[port] = builder.plainFeatures;
             pointFeaturesByPort[port] = builder.pointFeatures;
             hasElementsByPort[port] = !builder.exits.isEmpty() || !builder.points.isEmpty();
+            hasOpenBreakersByPort[port] = !builder.openBreakers.isEmpty();
             if (isLeader) {
                 offsetByNode[nodeByPort[port]] = builder.appendRecord(words);
             }
@@ -185,9 +188,10 @@ final class StationComponents {
                     }
                 } else if (isBranch(station, edge)) {
                     builder.branches.add(edge);
-                } else if (status != 0 || kind == EdgeKind.BREAKER) {
-                    // An open breaker conducts in the view of isolation.
+                } else if (status != 0) {
                     builder.exits.add(edge);
+                } else if (kind == EdgeKind.BREAKER) {
+                    builder.openBreakers.add(edge);
                 }
             }
         }
@@ -220,7 +224,7 @@ final class StationComponents {
         for (int offset = firstOffset; offset < words.size(); offset = record.getEndIndex()) {
             record.setPosition(words.elements(), offset);
             builder.plainFeatures |= record.getPlainFeatures() | record.getPointFeatures();
-            for (int index = record.getFirstExitIndex(); index < record.getFirstBranchIndex(); index++) {
+            for (int index = record.getFirstBreakerIndex(); index < record.getFirstBranchIndex(); index++) {
                 int neighbor = adjacency.getTarget(record.getElement(index));
                 if (model.getNodeStation(neighbor) != station || labelByNode[neighbor] < 0) {
                     builder.exits.add(record.getElement(index));

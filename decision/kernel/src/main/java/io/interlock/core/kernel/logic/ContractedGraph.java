@@ -18,17 +18,19 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
-/** The vertices of a {@link Contraction} at one level. It is valid as long as the generation of that stays the same. */
+/** The vertices of a {@link Contraction} at one level, for one view. It is valid as long as the generation of that stays the same. */
 final class ContractedGraph implements Graph {
     private static final int POINTS_PER_STEP = 16;
 
     private final Contraction contraction;
     private final Level level;
+    private final boolean followsOpenBreakers;
     private final GridModel model;
     private final StepCounter meter;
     private final VertexRecord record = new VertexRecord();
 
-    ContractedGraph(Contraction contraction, Level level, StepCounter meter) {
+    ContractedGraph(Contraction contraction, Level level, View view, StepCounter meter) {
+        followsOpenBreakers = view.includesView(View.ISOLATION);
         this.contraction = contraction;
         this.level = level;
         this.meter = meter;
@@ -42,8 +44,8 @@ final class ContractedGraph implements Graph {
 
     @Override
     public void selectExits(int vertex, EdgeRange range) {
-        contraction.selectRecord(level, vertex, range.record);
-        range.selectRecordEdges();
+        contraction.selectRecord(level, vertex, followsOpenBreakers, range.record);
+        range.selectRecordEdges(followsOpenBreakers);
     }
 
     @Override
@@ -68,7 +70,7 @@ final class ContractedGraph implements Graph {
     @Override
     public void forEachPoint(int vertex, IntConsumer action) {
         VertexRecord cursor = new VertexRecord();
-        contraction.selectRecord(level, vertex, cursor);
+        contraction.selectRecord(level, vertex, followsOpenBreakers, cursor);
         meter.addSteps((cursor.getEndIndex() - cursor.getFirstPointIndex()) / POINTS_PER_STEP);
         for (int index = cursor.getFirstPointIndex(); index < cursor.getEndIndex(); index++) {
             action.accept(cursor.getElement(index));
@@ -109,7 +111,7 @@ final class ContractedGraph implements Graph {
     }
 
     private boolean hasPointFeature(WorldSet worlds, Frame frame, int vertex, int features, Truth bound) {
-        contraction.selectRecord(level, vertex, record);
+        contraction.selectRecord(level, vertex, followsOpenBreakers, record);
         int index = record.getFirstPointIndex();
         while (index < record.getEndIndex() && !worlds.givesFeature(frame, record.getElement(index), features, bound)) {
             index++;

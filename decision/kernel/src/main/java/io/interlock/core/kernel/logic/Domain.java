@@ -3,16 +3,20 @@ package io.interlock.core.kernel.logic;
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.FeatureIndex;
+import io.interlock.core.model.Adjacency;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of held loads or sources, or the disconnectors, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
  * without passing a node that certainly reaches one of {@code barrierFeatures}. It omits switches that the frame fixes.
+ * A formula about a disconnector must be false if that can carry no current, because a list may omit it then.
  */
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     /**
@@ -43,15 +47,30 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     public IntList listElementsAt(IntList nodes, Facts facts) {
         WorldSet worlds = new WorldSet(facts);
         IntSet elements = new IntLinkedOpenHashSet(0);
-        Graph graph = NodeGraph.of(facts);
+        Graph graph = SingleNodeGraph.of(facts);
         nodes.forEach(node -> addElements(graph, worlds, node, elements));
         return new IntArrayList(elements);
     }
 
-    /** Returns a superset of the elements, if they are traveling disconnectors. */
-    public IntList listAllTravelingDisconnectors(Facts facts) {
+    /**
+     * If the elements are traveling disconnectors, returns all in the grid that may carry a current. That list assumes that only
+     * uncertain switches and the commanded one move, so a frame that fixes another gets a longer one.
+     */
+    public IntList listAllTravelingDisconnectors(Facts facts, Traversal traversal) {
+        facts.recordUnwatchableRead();
+        boolean fixesKnownSwitch = false;
+        for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
+            fixesKnownSwitch |= position.device() != facts.replacedKey()
+                    && Mode.WORLD.getValue(facts.state().getStatus(position.device())) != Truth.UNCERTAIN;
+        }
+        IntStream devices = fixesKnownSwitch
+                ? facts.streamTravelingDevices()
+                : traversal
+                        .getGraphs()
+                        .listTravelingDisconnectors(facts, traversal)
+                        .intStream();
         WorldSet worlds = new WorldSet(facts);
-        return IntArrayList.toList(facts.streamTravelingDevices().filter(device -> isElement(worlds, device)));
+        return IntArrayList.toList(devices.filter(device -> isElement(worlds, device)));
     }
 
     private void addElements(Graph graph, WorldSet worlds, int vertex, IntSet elements) {
@@ -71,6 +90,31 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     }
 
     private boolean isElement(WorldSet worlds, int point) {
-        return frame.getFixedValue(point) == Truth.UNCERTAIN && worlds.givesFeature(frame, point, feature, Truth.TRUE);
+        return frame.getFixedValue(point) == Truth.UNCERTAIN
+                && worlds.givesFeature(frame, point, feature, Truth.TRUE)
+                && mayCarryCurrent(worlds.getFacts(), frame, point);
+    }
+
+    /** Returns false only if a terminal of {@code disconnector} has nothing else but certainly open switches. */
+    public static boolean mayCarryCurrent(Facts facts, Frame frame, int disconnector) {
+        return !isDeadEnd(facts, frame, facts.getModel().getNode1(disconnector), disconnector)
+                && !isDeadEnd(facts, frame, facts.getModel().getNode2(disconnector), disconnector);
+    }
+
+    /** A switch that the frame or the facts replace is the subject of a check, so it may have either position. */
+    private static boolean isDeadEnd(Facts facts, Frame frame, int node, int disconnector) {
+        FeatureIndex features = facts.getFeatureIndex();
+        Adjacency adjacency = facts.getModel().getAdjacency();
+        boolean isDeadEnd =
+                ((features.getFixedFeatures(node) | features.getVariableFeatures(node)) & Feature.INFEED) == 0;
+        for (int edge = adjacency.getFirstEdge(node); isDeadEnd && edge < adjacency.getFirstEdge(node + 1); edge++) {
+            int device = adjacency.getElement(edge);
+            isDeadEnd = adjacency.getKind(edge).isSwitch()
+                    && (device == disconnector
+                            || (device != facts.replacedKey()
+                                    && frame.getFixedValue(device) == Truth.UNCERTAIN
+                                    && facts.getStatus(device) == 0));
+        }
+        return isDeadEnd;
     }
 }

@@ -18,9 +18,9 @@ public final class EdgeRange {
         endIndex = endEdge;
     }
 
-    void selectRecordEdges() {
+    void selectRecordEdges(boolean includesOpenBreakers) {
         usesRecord = true;
-        firstIndex = record.getFirstExitIndex();
+        firstIndex = includesOpenBreakers ? record.getFirstBreakerIndex() : record.getFirstExitIndex();
         endIndex = record.getFirstPointIndex();
     }
 

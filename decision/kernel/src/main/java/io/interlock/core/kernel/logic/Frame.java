@@ -79,7 +79,7 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
     }
 
     /** Returns UNCERTAIN unless this frame fixes the position of {@code point}. */
-    Truth getFixedValue(int point) {
+    public Truth getFixedValue(int point) {
         for (FixedPosition position = positions; position != null; position = position.next) {
             if (position.device == point) {
                 return Truth.of(position.isClosed);

@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
  * The graph that a search follows. A <em>vertex</em> is a set of nodes, and is named by one of them. Its <em>exits</em> are
  * edges of the model, and include all that can lead to another vertex.
  */
-public sealed interface Graph permits NodeGraph, ContractedGraph {
+public sealed interface Graph permits SingleNodeGraph, ContractedGraph {
     int findVertex(int node);
 
     /** Sets {@code range} to the exits of {@code vertex}. */

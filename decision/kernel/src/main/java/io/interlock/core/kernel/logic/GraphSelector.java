@@ -4,15 +4,19 @@ import io.interlock.core.kernel.contraction.Contraction;
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a search the contracted graph only where that has the same paths as the nodes. One thread's searches share it. */
 public final class GraphSelector {
     private static final int DEFAULT_NODE_STEP_LIMIT = 512;
+    private static final int MAX_BACKLOG_SIZE = 512;
+    private static final int STATIONS_PER_CHECK = 8;
 
     private final StepCounter meter;
     private int nodeStepLimit = DEFAULT_NODE_STEP_LIMIT;
     private @Nullable Contraction contraction;
+    private @Nullable TravelingDisconnectors travelingDisconnectors;
 
     public GraphSelector(StepCounter meter) {
         this.meter = meter;
@@ -41,6 +45,13 @@ public final class GraphSelector {
         return contraction;
     }
 
+    /** Contracts a few stations if many have changed, so that the next long search does not pay for all changes since the last. */
+    public void reduceBacklog() {
+        if (contraction != null) {
+            contraction.contractStations(MAX_BACKLOG_SIZE, STATIONS_PER_CHECK);
+        }
+    }
+
     /** Returns whether {@link #selectGraph} for {@code facts} costs nothing. */
     public boolean isCurrent(Facts facts) {
         return contraction != null && contraction.isCurrent(facts.replacedKey());
@@ -52,15 +63,23 @@ public final class GraphSelector {
      */
     public Graph selectGraph(Facts facts, Frame frame, Level level) {
         if (!canContract(frame.view()) || facts.replacedKey() >= facts.state().getNodeKey(0)) {
-            return NodeGraph.of(facts);
+            return SingleNodeGraph.of(facts);
         }
         Contraction current = getContraction(facts.state());
         current.applyChanges(facts.replacedKey());
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
             if (current.isPlain(position.device())) {
-                return NodeGraph.of(facts);
+                return SingleNodeGraph.of(facts);
             }
         }
-        return new ContractedGraph(current, level, meter);
+        return new ContractedGraph(current, level, frame.view(), meter);
+    }
+
+    /** Returns the {@link TravelingDisconnectors} for the replaced key of {@code facts}. All proofs of one check share them. */
+    IntList listTravelingDisconnectors(Facts facts, Traversal traversal) {
+        if (travelingDisconnectors == null || !travelingDisconnectors.isValidFor(facts)) {
+            travelingDisconnectors = TravelingDisconnectors.findAll(facts.state(), facts.replacedKey(), traversal);
+        }
+        return travelingDisconnectors.devices();
     }
 }

@@ -67,7 +67,7 @@ public final class ProofChecker {
                     domains.computeIfAbsent(
                             domain,
                             key -> isGridWide && key.feature() == TRAVELING_DISCONNECTOR
-                                    ? key.listAllTravelingDisconnectors(worlds.getFacts())
+                                    ? key.listAllTravelingDisconnectors(worlds.getFacts(), traversal)
                                     : key.listElements(worlds.getFacts(), traversal, getRemainingSteps()));
                 case Step.Instances(Domain domain, IntList nodes) ->
                     instances.putIfAbsent(domain, domain.listElementsAt(nodes, worlds.getFacts()));
@@ -135,7 +135,7 @@ public final class ProofChecker {
     /** Returns true only if {@code atom} is true in all {@code worlds}. */
     static boolean checkComponent(WorldSet worlds, Atom atom, Traversal traversal, long stepLimit) {
         // No vertex is visited if the start certainly reaches the barrier.
-        return traversal.visitVertices(
+        return traversal.acceptsRegion(
                 worlds,
                 atom.frame(),
                 IntList.of(atom.start()),
@@ -157,7 +157,7 @@ public final class ProofChecker {
         Traversal.Visitor isAllowed = (graph, searched, vertex) -> cut.isFromTarget()
                 ? vertex != graph.findVertex(atom.start())
                 : !graph.isTarget(searched, remainder, vertex, Truth.UNCERTAIN);
-        return starts != null && traversal.visitVertices(worlds, atom.frame(), starts, barrier, stepLimit, isAllowed);
+        return starts != null && traversal.acceptsRegion(worlds, atom.frame(), starts, barrier, stepLimit, isAllowed);
     }
 
     private boolean isFalse(Formula formula, Set<Literal> falseLiterals, Set<Literal> trueLiterals) {

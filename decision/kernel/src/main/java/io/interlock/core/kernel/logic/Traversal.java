@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Adjacency;
@@ -26,6 +27,9 @@ public final class Traversal {
     private static final int VISITED = -2;
 
     private static final int EXITS_PER_STEP = 8;
+
+    /** The exact contraction gets this many times the steps of single nodes before the coarse one is tried. */
+    private static final int EXACT_STEP_FACTOR = 4;
 
     private final GraphSelector graphs;
     private final EdgeRange exits = new EdgeRange();
@@ -89,37 +93,80 @@ public final class Traversal {
      */
     public boolean visitRegion(
             WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, IntPredicate visitor) {
-        return visitRegion(NodeGraph.of(worlds.getFacts()), worlds, frame, starts, barrier, stepLimit, visitor);
+        return visitRegion(SingleNodeGraph.of(worlds.getFacts()), worlds, frame, starts, barrier, stepLimit, visitor);
     }
 
     /**
-     * As {@link #visitRegion}, but a long search starts again on the contracted graph. So {@code visitor} can get a node twice:
-     * alone, and within a vertex.
+     * Returns whether {@code visitor}, which must reject a vertex if it rejects one of its nodes, accepts the whole region of {@link
+     * #visitRegion}. A long search starts again on the contracted graph, and one through a silent area on the coarse graph.
      */
-    public boolean visitVertices(
+    public boolean acceptsRegion(
             WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, Visitor visitor) {
         Facts facts = worlds.getFacts();
         long firstStep = meter.getStepCount();
         if (facts.recorder() != null || !graphs.isCurrent(facts)) {
-            Graph nodes = NodeGraph.of(facts);
-            long limit = Math.min(stepLimit, graphs.getNodeStepLimit());
+            Graph nodes = SingleNodeGraph.of(facts);
+            long nodeLimit = Math.min(stepLimit, graphs.getNodeStepLimit());
             if (visitRegion(
-                    nodes, worlds, frame, starts, barrier, limit, node -> visitor.visitVertex(nodes, worlds, node))) {
+                    nodes,
+                    worlds,
+                    frame,
+                    starts,
+                    barrier,
+                    nodeLimit,
+                    node -> visitor.visitVertex(nodes, worlds, node))) {
                 return true;
-            } else if (meter.getStepCount() - firstStep <= limit || limit == stepLimit) {
+            } else if (meter.getStepCount() - firstStep <= nodeLimit || nodeLimit == stepLimit) {
                 return false;
             }
         }
-        Graph graph = graphs.selectGraph(facts, frame, Level.GRID);
+        long endStep = firstStep + Math.min(stepLimit, Integer.MAX_VALUE);
+        long limit = Math.min(endStep - meter.getStepCount(), (long) EXACT_STEP_FACTOR * graphs.getNodeStepLimit());
+        long exactEndStep = meter.getStepCount() + limit;
+        return visitLevel(Level.GRID, worlds, frame, starts, barrier, limit, visitor)
+                || (meter.getStepCount() > exactEndStep
+                        && (visitLevel(
+                                        Level.COARSE,
+                                        worlds,
+                                        frame,
+                                        starts,
+                                        barrier,
+                                        endStep - meter.getStepCount(),
+                                        visitor)
+                                || visitLevel(
+                                        Level.GRID,
+                                        worlds,
+                                        frame,
+                                        starts,
+                                        barrier,
+                                        endStep - meter.getStepCount(),
+                                        visitor)));
+    }
+
+    /** As {@link #visitRegion}, for the graph at {@code level}. */
+    public boolean visitLevel(
+            Level level,
+            WorldSet worlds,
+            Frame frame,
+            IntList starts,
+            Barrier barrier,
+            long stepLimit,
+            Visitor visitor) {
+        Graph graph = graphs.selectGraph(worlds.getFacts(), frame, level);
         WorldSet searched = selectWorlds(graph, worlds);
-        long limit = stepLimit - (meter.getStepCount() - firstStep);
         return visitRegion(
-                graph, searched, frame, starts, barrier, limit, vertex -> visitor.visitVertex(graph, searched, vertex));
+                graph,
+                searched,
+                frame,
+                starts,
+                barrier,
+                stepLimit,
+                vertex -> visitor.visitVertex(graph, searched, vertex));
     }
 
     /** Returns the worlds for a search of {@code graph}, after which no support can hold unless that has single nodes. */
     static WorldSet selectWorlds(Graph graph, WorldSet worlds) {
-        if (graph instanceof NodeGraph || worlds.getFacts().recorder() == null) {
+        if (graph instanceof SingleNodeGraph || worlds.getFacts().recorder() == null) {
             return worlds;
         }
         worlds.getFacts().recordUnwatchableRead();
@@ -139,6 +186,25 @@ public final class Traversal {
             IntList starts,
             Barrier barrier,
             long stepLimit,
+            IntPredicate visitor) {
+        return searchRegion(graph, worlds, frame, starts, barrier, stepLimit, Feature.NONE, visitor);
+    }
+
+    /** Returns false only if no vertex of the region of {@link #visitRegion} may have one of {@code features}. */
+    public boolean mayReachFeature(
+            Graph graph, WorldSet worlds, Frame frame, int start, Barrier barrier, int features, long stepLimit) {
+        return !searchRegion(graph, worlds, frame, IntList.of(start), barrier, stepLimit, features, vertex -> true);
+    }
+
+    /** It also ends at a vertex that may have one of {@code stopFeatures}, before it reads the exits of that. */
+    private boolean searchRegion(
+            Graph graph,
+            WorldSet worlds,
+            Frame frame,
+            IntList starts,
+            Barrier barrier,
+            long stepLimit,
+            int stopFeatures,
             IntPredicate visitor) {
         long endStep = meter.getStepCount() + Math.min(stepLimit, Integer.MAX_VALUE);
         firstNumber += size;
@@ -177,7 +243,13 @@ public final class Traversal {
                 int nodeReadCount = recorder.getReadCount();
                 isBlocked = (barrierVertices.indexOf(node) >= 0 && graph.isExact(node))
                         || graph.hasFeature(worlds, frame, node, barrier.features(), Truth.TRUE)
-                        || graph.isAnyTarget(worlds, frame, node, barrier.partialAtoms())
+                        || graph.isAnyTarget(worlds, frame, node, barrier.partialAtoms());
+                if (!isBlocked
+                        && stopFeatures != Feature.NONE
+                        && graph.hasFeature(worlds, frame, node, stopFeatures, Truth.UNCERTAIN)) {
+                    return false;
+                }
+                isBlocked = isBlocked
                         || !expandVertex(
                                 graph, worlds, frame, index, componentIndex, (barrier.features() & SOURCES) != 0);
                 if (isBlocked) {
@@ -228,7 +300,7 @@ public final class Traversal {
             Graph graph, WorldSet worlds, Frame frame, int index, int componentIndex, boolean isGuided) {
         int node = queue[index];
         graph.selectExits(node, exits);
-        if (exits.getEndIndex() - exits.getFirstIndex() >= EXITS_PER_STEP && !(graph instanceof NodeGraph)) {
+        if (exits.getEndIndex() - exits.getFirstIndex() >= EXITS_PER_STEP && !(graph instanceof SingleNodeGraph)) {
             meter.addSteps((exits.getEndIndex() - exits.getFirstIndex()) / EXITS_PER_STEP);
         }
         for (int exit = exits.getFirstIndex(), end = exits.getEndIndex(); exit < end; exit++) {

@@ -160,10 +160,7 @@ public final class WorldSet {
         int candidates = featureIndex.getPointFeatures(point) & features;
         return switch (candidates) {
             case Feature.NONE -> false;
-            case TRAVELING_DISCONNECTOR ->
-                facts.hasAnyFlag(point, Status.IN_TRAVEL)
-                        && !isDeadEnd(frame, facts.getModel().getNode1(point), point)
-                        && !isDeadEnd(frame, facts.getModel().getNode2(point), point);
+            case TRAVELING_DISCONNECTOR -> facts.hasAnyFlag(point, Status.IN_TRAVEL);
             case UNKNOWN_DISCONNECTOR, UNKNOWN_DISCONNECTOR | TRAVELING_DISCONNECTOR ->
                 facts.hasAnyFlag(point, Status.UNKNOWN);
             case REPORTED_EARTH, REPORTED_LIVE_SENSOR ->
@@ -171,23 +168,5 @@ public final class WorldSet {
                         && getPointValue(frame, point).isAtLeast(bound);
             default -> getPointValue(frame, point).isAtLeast(bound);
         };
-    }
-
-    /**
-     * Returns true only if {@code node} reaches no infeed except through {@code disconnector}. A switch that the frame or the
-     * facts replace is the subject of a check, so it may have either position.
-     */
-    private boolean isDeadEnd(Frame frame, int node, int disconnector) {
-        boolean isDeadEnd =
-                ((featureIndex.getFixedFeatures(node) | featureIndex.getVariableFeatures(node)) & Feature.INFEED) == 0;
-        for (int edge = adjacency.getFirstEdge(node); isDeadEnd && edge < adjacency.getFirstEdge(node + 1); edge++) {
-            int device = adjacency.getElement(edge);
-            isDeadEnd = adjacency.getKind(edge).isSwitch()
-                    && (device == disconnector
-                            || (device != facts.replacedKey()
-                                    && frame.getFixedValue(device) == Truth.UNCERTAIN
-                                    && facts.getStatus(device) == 0));
-        }
-        return isDeadEnd;
     }
 }

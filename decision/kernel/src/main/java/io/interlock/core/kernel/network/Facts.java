@@ -77,6 +77,11 @@ public record Facts(
         return new Facts(state, checkVersion, tripVersion, key, status, substitution, recorder);
     }
 
+    /** Returns the same readings, with {@code device} as the replaced key, so that a long search may fix its position. */
+    public Facts withCommandedDevice(int device) {
+        return device == IdIndex.ABSENT ? this : withStatus(device, state.getStatus(device));
+    }
+
     public Facts withSubstitution(Substitution newSubstitution) {
         return new Facts(state, checkVersion, tripVersion, replacedKey, replacedStatus, newSubstitution, recorder);
     }

@@ -32,10 +32,7 @@ public final class Feature {
     /** A terminal of a disconnector whose reading is unknown, whatever its position in a world. */
     public static final int UNKNOWN_DISCONNECTOR = 1 << 10;
 
-    /**
-     * An {@link #UNKNOWN_DISCONNECTOR} with a fresh in-travel reading, unless it can carry no current because a terminal has
-     * nothing else but certainly open switches.
-     */
+    /** An {@link #UNKNOWN_DISCONNECTOR} with a fresh in-travel reading. */
     public static final int TRAVELING_DISCONNECTOR = 1 << 11;
 
     /** A {@link #LIVE_SENSOR} that reads LIVE. */

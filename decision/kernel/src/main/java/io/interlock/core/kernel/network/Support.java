@@ -15,10 +15,14 @@ public final class Support {
     public static final int ANY_STATUS = -1;
     public static final Support EMPTY = new Support(new Recorder());
 
+    /** Stands for the reads of a check that recorded none. */
+    public static final Support UNWATCHABLE = new Support(Recorder.ofUnwatchableRead());
+
     /** Keys are numbered by station, so a support has few blocks of this many keys. */
     public static final int BLOCK_SIZE = 16;
 
     private final int[] keys;
+    private final boolean isWatchable;
     private final int[] requirements;
 
     /** Collects the reads of one check. */
@@ -26,6 +30,12 @@ public final class Support {
         private int[] keys = new int[BLOCK_SIZE];
         private int[] requirements = new int[BLOCK_SIZE];
         private int readCount;
+
+        private static Recorder ofUnwatchableRead() {
+            Recorder recorder = new Recorder();
+            recorder.recordRequirement(0, 0);
+            return recorder;
+        }
 
         /** Returns the key of each read so far. */
         public IntList getKeys() {
@@ -59,9 +69,12 @@ public final class Support {
 
     public Support(Recorder recorder) {
         int count = 0;
+        boolean isSatisfiable = true;
         for (int index = 0; index < recorder.readCount; index++) {
             count += recorder.requirements[index] == ANY_STATUS ? 0 : 1;
+            isSatisfiable &= recorder.requirements[index] != 0;
         }
+        isWatchable = isSatisfiable;
         keys = new int[count];
         requirements = new int[count];
         for (int index = 0, next = 0; next < count; index++) {
@@ -106,12 +119,17 @@ public final class Support {
         return new IntImmutableList(keys);
     }
 
+    /** Returns false if no facts can agree with it. */
+    public boolean isWatchable() {
+        return isWatchable;
+    }
+
     public boolean agreesWith(Facts facts) {
-        for (int index = 0; index < keys.length; index++) {
+        for (int index = 0; isWatchable && index < keys.length; index++) {
             if ((requirements[index] & (1 << facts.getStatus(keys[index]))) == 0) {
                 return false;
             }
         }
-        return true;
+        return isWatchable;
     }
 }

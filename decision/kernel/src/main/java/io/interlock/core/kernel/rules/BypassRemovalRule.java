@@ -24,14 +24,19 @@ import io.interlock.core.kernel.network.Feature;
 public record BypassRemovalRule() implements Rule {
     @Override
     public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
-        return movement.isOpening()
-                ? new Formula.Quantifier(
+        if (!movement.isOpening()) {
+            return Formula.of(false);
+        }
+        // A bypass and its disconnector form a loop of switches.
+        Frame switchyard = movement.getFrameAfter().withView(View.SWITCHES_ONLY).withMode(Mode.POSSIBLE);
+        return Formula.withShortcut(
+                switchyard.connects(movement.node1(), movement.node2()),
+                new Formula.Quantifier(
                         false,
                         getDomain(movement),
                         device -> scope.waivedElements().contains(device)
                                 ? Formula.of(false)
-                                : Mode.requireForAllUnknowns(mode -> newlyLoads(movement, scope, device, mode)))
-                : Formula.of(false);
+                                : Mode.requireForAllUnknowns(mode -> newlyLoads(movement, scope, device, mode))));
     }
 
     /** Returns the traveling disconnectors whose bypass may include the device of {@code opening}. */

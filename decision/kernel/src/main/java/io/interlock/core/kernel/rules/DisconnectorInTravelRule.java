@@ -46,9 +46,8 @@ public record DisconnectorInTravelRule() implements Rule {
     public static Formula loadsAdjacentDisconnector(SwitchMovement close, RuleScope scope) {
         Frame bay = close.getFrameBefore().withView(View.WITHOUT_BREAKERS);
         Formula loadsAny = close.matchEitherSide((near, far) -> {
-            Function<DisconnectorDuty, Formula> isLoaded = duty -> allOf(
-                    matchAnyCurrent(close, current -> current.startsThrough(duty)),
-                    bay.withPosition(duty.device(), true).connects(near, duty.node1()));
+            Function<DisconnectorDuty, Formula> isLoaded =
+                    duty -> allOf(matchAnyCurrent(close, current -> current.startsThrough(duty)), isBeside(duty, near));
             return bay.exists(
                     near, UNKNOWN_DISCONNECTOR, NONE, device -> lacksBypassAnd(close, scope, device, isLoaded));
         });
@@ -58,12 +57,9 @@ public record DisconnectorInTravelRule() implements Rule {
 
     /** Returns the violation for the one disconnector {@code device}, whose reading must be unknown. */
     public static Formula loadsDisconnector(SwitchMovement close, RuleScope scope, int device, boolean isInTravel) {
-        Frame bay = close.getFrameBefore().withView(View.WITHOUT_BREAKERS).withPosition(device, true);
+        DisconnectorDuty disconnector = DisconnectorDuty.of(scope, device, close.getFrameBefore());
         return allOf(
-                isInTravel
-                        ? Formula.of(true)
-                        : close.matchEitherSide(
-                                (near, far) -> bay.connects(near, scope.model().getNode1(device))),
+                isInTravel ? Formula.of(true) : close.matchEitherSide((near, far) -> isBeside(disconnector, near)),
                 lacksBypassAnd(
                         close, scope, device, duty -> matchAnyCurrent(close, current -> current.startsThrough(duty))));
     }
@@ -71,6 +67,12 @@ public record DisconnectorInTravelRule() implements Rule {
     @Override
     public boolean namesDisconnectors() {
         return true;
+    }
+
+    /** {@code terminal} reaches the disconnector without passing a breaker. It is open in this frame, as in the other terms. */
+    private static Formula isBeside(DisconnectorDuty duty, int terminal) {
+        Frame bay = duty.getOpenFrame().withView(View.WITHOUT_BREAKERS);
+        return anyOf(bay.connects(terminal, duty.node1()), bay.connects(terminal, duty.node2()));
     }
 
     private static Formula matchAnyCurrent(SwitchMovement close, Function<Current, Formula> formula) {
@@ -97,7 +99,11 @@ public record DisconnectorInTravelRule() implements Rule {
             return allOf(
                     not(certain.reaches(fed, lacking)),
                     before.reaches(feeding, lacking | VOLTAGE),
-                    not(certain.connects(fed, feeding)));
+                    not(certain.connects(fed, feeding)),
+                    // The far side of the disconnector is energized, and the possible graph has that disconnector.
+                    lacking == VOLTAGE
+                            ? Formula.of(true)
+                            : before.withMode(Mode.POSSIBLE).reaches(fed, VOLTAGE));
         }
 
         /**

@@ -8,6 +8,9 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -122,7 +125,7 @@ class ContractionPropertyTest {
             int flags = Status.PERMITS | Status.IN_TRAVEL | (graph.isExact(vertex) ? Status.UNKNOWN : 0);
             Facts current = new Facts(query.network.state);
             IntStream.of(nodes)
-                    .forEach(node -> NodeGraph.of(current)
+                    .forEach(node -> SingleNodeGraph.of(current)
                             .forEachPoint(
                                     node,
                                     point -> assertThat(points.contains(point) || !current.hasAnyFlag(point, flags))
@@ -169,7 +172,58 @@ class ContractionPropertyTest {
         });
     }
 
-    /** {@code check} returns whether the query used the contraction in a way that matters. A twentieth of all must. */
+    /** Barriers and blocked paths move an atom to a larger frame, so no feature may depend on whether a frame fixes a switch. */
+    @Test
+    void keepsEachPathInAFrameThatFixesASwitchAtItsValue() {
+        assertForEachQuery(query -> {
+            Atom atom = query.network.drawAtom(query.frame);
+            int device = query.network.drawDevice();
+            Truth value = query.worlds.getPointValue(query.frame, device);
+            Frame fixed =
+                    value == Truth.UNCERTAIN ? query.frame : query.frame.withPosition(device, value == Truth.TRUE);
+            Query inFixedFrame = new Query(query.network, query.traversal, query.worlds, fixed);
+
+            assertThat(inFixedFrame.hasPath(atom.withStart(fixed, atom.start()), Truth.TRUE))
+                    .isEqualTo(query.hasPath(atom, Truth.TRUE));
+            return !fixed.equals(query.frame);
+        });
+    }
+
+    @Test
+    void omitsOnlyTheTravelingDisconnectorsThatCarryNoCurrent() {
+        assertForEachQuery(query -> {
+            Facts facts = query.worlds.getFacts();
+            GridModel model = facts.getModel();
+            Frame frame = query.frame.withView(View.CONDUCTING);
+            IntList listed = new Domain(frame, 0, Feature.TRAVELING_DISCONNECTOR, Feature.NONE)
+                    .listAllTravelingDisconnectors(facts, query.traversal);
+            int[] omitted = IntStream.range(0, model.getSwitchCount())
+                    .filter(device -> model.getSwitchKind(device) == SwitchKind.DISCONNECTOR
+                            && facts.hasAnyFlag(device, Status.IN_TRAVEL)
+                            && device != facts.replacedKey()
+                            && frame.getFixedValue(device) == Truth.UNCERTAIN
+                            && !listed.contains(device))
+                    .toArray();
+            for (int device : omitted) {
+                Frame open = frame.withPosition(device, false);
+                Query current = new Query(query.network, query.traversal, query.worlds, open);
+                Query switchyard =
+                        new Query(query.network, query.traversal, query.worlds, open.withView(View.SWITCHES_ONLY));
+                IntPredicate hasInfeed = node ->
+                        current.hasPath(new Atom(open, node, Feature.INFEED, IdIndex.ABSENT, null), Truth.UNCERTAIN);
+
+                assertThat(switchyard
+                                        .floodNodes(model.getNode1(device), Truth.TRUE, node -> true)
+                                        .contains(model.getNode2(device))
+                                || !hasInfeed.test(model.getNode1(device))
+                                || !hasInfeed.test(model.getNode2(device)))
+                        .isTrue();
+            }
+            return omitted.length > 0;
+        });
+    }
+
+    /** {@code check} returns whether the query had the case that it is about. A twentieth of all must. */
     private static void assertForEachQuery(Predicate<Query> check) {
         int relevantCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {

@@ -53,7 +53,7 @@ final class RandomNetwork {
         version++;
         int point = random.nextInt(model.getPoints().size());
         int device = drawDevice();
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(13)) {
             case 0 -> setReading(point, UNKNOWN_READINGS.get(model.isSwitch(point) ? random.nextInt(2) : 0));
             case 1 ->
                 model.getStationPoints(model.getPointStation(point)).forEach(other -> setReading(other, Reading.STALE));
@@ -77,6 +77,7 @@ final class RandomNetwork {
                 versions.add(state.publishNetwork());
                 state.moveToNetwork(versions.get(random.nextInt(versions.size())));
             }
+            case 10 -> setReading(device, Reading.INTERMEDIATE);
             default -> reportKnownValue(point);
         }
     }
@@ -144,7 +145,7 @@ final class RandomNetwork {
         return 1 << random.nextInt(FEATURE_COUNT);
     }
 
-    private int drawDevice() {
+    int drawDevice() {
         return random.nextInt(model.getSwitchCount());
     }
 

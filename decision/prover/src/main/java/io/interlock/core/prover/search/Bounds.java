@@ -183,7 +183,7 @@ final class Bounds {
         }
         Facts facts = cache.worlds.getFacts();
         if (domain.feature() == TRAVELING_DISCONNECTOR && attempt.limit >= MIN_TRAVELING_DOMAIN_VISITS) {
-            IntList elements = domain.listAllTravelingDisconnectors(facts);
+            IntList elements = domain.listAllTravelingDisconnectors(facts, cache.workspace.traversal());
             budget.addSteps(elements.size());
             if ((long) STEPS_PER_DISCONNECTOR * elements.size() < visitLimit) {
                 return completeDomain(attempt, new Step.Enumeration(domain, true), elements);

@@ -4,7 +4,7 @@ import static io.interlock.core.kernel.network.Feature.NONE;
 
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.NodeGraph;
+import io.interlock.core.kernel.logic.SingleNodeGraph;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.model.Adjacency;
@@ -68,7 +68,8 @@ final class ComponentGraph {
         for (int index = 0; index < members.size(); index++) {
             workspace.addVisits(2);
             if (worlds.hasFeature(frame, members.getInt(index), features, Truth.TRUE)
-                    || NodeGraph.of(worlds.getFacts()).isAnyTarget(worlds, frame, members.getInt(index), partialAtoms)
+                    || SingleNodeGraph.of(worlds.getFacts())
+                            .isAnyTarget(worlds, frame, members.getInt(index), partialAtoms)
                     || !expandMember(index, component)) {
                 members.forEach(node -> componentsByNode.put(node, SUPPLY));
                 exits.size(firstExits.getInt(component));

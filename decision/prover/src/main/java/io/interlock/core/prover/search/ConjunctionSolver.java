@@ -84,7 +84,9 @@ final class ConjunctionSolver {
         uncertain.removeIf(literal -> isImplied(literal.atom(), worlds)
                 || budget.findPath(cache, literal.atom(), Truth.TRUE, PathRouter.CERTAIN_PATH_VISITS)
                         .isFound());
-        Refuted refuted = findBlockedPath(cache, uncertain, SHORT_SEARCH_VISITS);
+        // On the contracted graph, a route can be far longer than the region that blocks another path.
+        Refuted refuted =
+                findBlockedPath(cache, uncertain, cache.level == null ? SHORT_SEARCH_VISITS : LOCAL_SEARCH_VISITS);
         if (refuted != null) {
             return refuted;
         }

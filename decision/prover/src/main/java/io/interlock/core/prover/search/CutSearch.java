@@ -1,5 +1,6 @@
 package io.interlock.core.prover.search;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Frame;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out, in resumable rounds, whether the kernel accepts a cut behind a {@link Barrier}. */
 final class CutSearch {
+    /** A search of the contracted graph that needs more visits is in a silent area, which the coarse graph crosses far sooner. */
+    static final int EXACT_VISIT_LIMIT = 2_048;
+
     final Step.Cut cut;
 
     final RegionSearch region;
@@ -20,6 +24,8 @@ final class CutSearch {
     private final Atom remainder;
 
     private int examinedCount;
+    private boolean hasTriedCoarseGraph;
+    private boolean isValidOnCoarseGraph;
 
     private CutSearch(Step.Cut cut, RegionSearch region, SearchGraph graph, Atom remainder) {
         this.cut = cut;
@@ -54,7 +60,30 @@ final class CutSearch {
 
     /** For a valid cut, returns the part of its barrier that it needs. */
     Barrier getUsedBarrier() {
-        return region.getUsedBarrier(cut.atom().features());
+        return isValidOnCoarseGraph
+                ? region.barrier
+                : region.getUsedBarrier(cut.atom().features());
+    }
+
+    /** Returns true only if the cut is valid. */
+    boolean checkOnCoarseGraph() {
+        if (!hasTriedCoarseGraph && graph.isContracted && (cut.atom().isConnection() || !cut.isFromTarget())) {
+            hasTriedCoarseGraph = true;
+            isValidOnCoarseGraph = graph.workspace
+                    .traversal()
+                    .visitLevel(
+                            Level.COARSE,
+                            graph.worlds,
+                            graph.frame,
+                            IntList.of(
+                                    cut.isFromTarget()
+                                            ? cut.atom().target()
+                                            : cut.atom().start()),
+                            region.barrier,
+                            Long.MAX_VALUE,
+                            (coarse, worlds, vertex) -> !coarse.isTarget(worlds, remainder, vertex, Truth.UNCERTAIN));
+        }
+        return isValidOnCoarseGraph;
     }
 
     /** Returns whether the cut is valid, or UNCERTAIN if the kernel needs more than {@code visitLimit} steps to see that. */
@@ -70,7 +99,9 @@ final class CutSearch {
                     return Truth.FALSE;
                 }
             }
-            if (region.isComplete() || region.getVisitCount() >= limit) {
+            if (!region.isComplete() && region.getVisitCount() >= EXACT_VISIT_LIMIT && checkOnCoarseGraph()) {
+                return Truth.TRUE;
+            } else if (region.isComplete() || region.getVisitCount() >= limit) {
                 return region.isComplete() && region.getVisitCount() <= visitLimit ? Truth.TRUE : Truth.UNCERTAIN;
             }
             region.advanceTo(limit);

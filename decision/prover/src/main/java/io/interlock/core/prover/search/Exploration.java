@@ -1,9 +1,12 @@
 package io.interlock.core.prover.search;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.EdgeRange;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,11 @@ final class Exploration {
     /** The numbers of the nodes that lead toward a source. */
     private final PooledList preferredNumbers;
 
+    /** After {@link #directToward}: the distance of each station, and the waiting nodes by distance and then by number. */
+    private char @Nullable [] distances;
+
+    private @Nullable LongHeapPriorityQueue nearestNumbers;
+    private int goalStation = IdIndex.ABSENT;
     private int queueHead;
     private int expandedCount;
 
@@ -77,10 +85,7 @@ final class Exploration {
         int count = 0;
         int furtherCount = 0;
         for (; count < maxCount && !isExhausted(); count++, expandedCount++) {
-            int number = isGuided && preferredNumbers.getSize() > 0 ? preferredNumbers.popInt() : queueHead++;
-            while ((entries.getWord(number) & EXPANDED_FLAG) != 0) {
-                number = queueHead++;
-            }
+            int number = selectNext(isGuided);
             int node = getNode(number);
             entries.setWord(number, entries.getWord(number) | EXPANDED_FLAG);
             EdgeRange exits = graph.selectExits(node);
@@ -101,10 +106,46 @@ final class Exploration {
                 if (isGuided) {
                     preferredNumbers.addWordIf(getSize(), isNew & adjacency.getSourcewardBit(edge));
                 }
+                if (nearestNumbers != null && isNew != 0) {
+                    enqueueByDistance(getSize(), adjacency.getTarget(edge));
+                }
                 entries.addWordIf(((number + 1L) << Integer.SIZE) | neighbor, isNew);
             }
         }
         graph.workspace.addVisits(count + furtherCount);
+    }
+
+    /** From now on, expands the node whose station is nearest to that of {@code goal}, so that a long search is no flood. */
+    void directToward(int goal) {
+        int station = graph.model.getNodeStation(goal);
+        if (station != goalStation) {
+            goalStation = station;
+            distances = graph.workspace.getDistancesTo(station);
+            nearestNumbers = new LongHeapPriorityQueue();
+            for (int number = 0; number < getSize(); number++) {
+                if ((entries.getWord(number) & EXPANDED_FLAG) == 0) {
+                    enqueueByDistance(number, getNode(number));
+                }
+            }
+            graph.workspace.addVisits(nearestNumbers.size() / Workspace.VISITS_PER_STEP);
+        }
+    }
+
+    private void enqueueByDistance(int number, int node) {
+        long distance = requireNonNull(distances)[graph.model.getNodeStation(node)];
+        requireNonNull(nearestNumbers).enqueue((distance << Integer.SIZE) | number);
+    }
+
+    private int selectNext(boolean isGuided) {
+        int number;
+        do {
+            if (isGuided && preferredNumbers.getSize() > 0) {
+                number = preferredNumbers.popInt();
+            } else {
+                number = nearestNumbers == null ? queueHead++ : (int) nearestNumbers.dequeueLong();
+            }
+        } while ((entries.getWord(number) & EXPANDED_FLAG) != 0);
+        return number;
     }
 
     /** Returns whether it has reached all nodes within {@code visitLimit} expansions. */

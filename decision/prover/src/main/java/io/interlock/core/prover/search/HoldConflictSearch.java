@@ -134,8 +134,7 @@ final class HoldConflictSearch {
         absences.forEach(atom -> targets.add(graph.findComponent(atom.start())));
         StationGraph stations = workspace.guide().getStationGraph();
         int permitStation = model.getNodeStation(absences.getFirst().start());
-        byte[] distances =
-                stations.computeDistances(IntList.of(permitStation), model.getPointStation(command.device()));
+        char[] distances = workspace.getDistancesTo(permitStation);
         // A zone must also lack loads, which are always near.
         IntUnaryOperator supplyDistance = frame.view() == View.ISOLATION ? station -> 0 : stations::getSourceDistance;
         DisjointPaths.Result result = new DisjointPaths(graph, model, targets)

@@ -2,13 +2,15 @@ package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** Runs single searches of the certain or the possible graph, which share no work and find short paths. */
@@ -43,12 +45,45 @@ public record PathFinder(Workspace workspace) {
         Result local = runSearch(nodes.startSearch(atom, bound), Math.min(visitLimit, NODE_VISIT_LIMIT));
         if (local.outcome != Outcome.LIMIT_REACHED || visitLimit <= NODE_VISIT_LIMIT) {
             return local;
+        } else if (!GraphSelector.canContract(atom.frame().view())) {
+            return runSearch(nodes.startSearch(atom, bound), Long.MAX_VALUE);
         }
-        SearchGraph components = new SearchCache(worlds, workspace, Level.GRID).getGraph(atom.frame(), bound);
-        Result contracted = runSearch(components.startSearch(atom), Long.MAX_VALUE);
-        if (!contracted.isFound() || !components.isContracted) {
-            return contracted;
+        Atom relaxed = new Atom(
+                closePlainSwitches(atom.frame(), worlds.getFacts()),
+                atom.start(),
+                atom.features(),
+                atom.target(),
+                atom.ignoredNodes());
+        SearchGraph components = new SearchCache(worlds, workspace, Level.GRID).getGraph(relaxed.frame(), bound);
+        if (components.isContracted) {
+            Result contracted = runSearch(components.startSearch(relaxed), Long.MAX_VALUE);
+            if (!contracted.isFound()) {
+                return contracted;
+            }
+            IntPredicate corridor = findCorridor(worlds, relaxed, bound);
+            Result path = runSearch(
+                    PathSearch.startWithin(nodes.getGraph(atom.frame(), bound), atom, corridor), Long.MAX_VALUE);
+            if (path.isFound()) {
+                return path;
+            }
         }
+        return runSearch(nodes.startSearch(atom, bound), Long.MAX_VALUE);
+    }
+
+    /** Omits the positions in which {@code frame} opens a plain switch, because the contracted graph cannot have those. */
+    private Frame closePlainSwitches(Frame frame, Facts facts) {
+        workspace.prepareContraction(facts);
+        Frame relaxed = new Frame(frame.view(), frame.mode(), null);
+        for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
+            if (position.isClosed() || !workspace.getContraction().isPlain(position.device())) {
+                relaxed = relaxed.withPosition(position.device(), frame.getFixedValue(position.device()) == Truth.TRUE);
+            }
+        }
+        return relaxed;
+    }
+
+    /** Accepts the nodes of the stations along a path of {@code atom}, which must exist. */
+    private IntPredicate findCorridor(WorldSet worlds, Atom atom, Truth bound) {
         GridModel model = worlds.getFacts().getModel();
         BitSet stations = new BitSet();
         stations.set(model.getNodeStation(atom.start()));
@@ -56,23 +91,7 @@ public record PathFinder(Workspace workspace) {
                 .edges
                 .forEach(edge ->
                         stations.set(model.getNodeStation(model.getAdjacency().getTarget(edge))));
-        return findPathWithin(
-                nodes.getGraph(atom.frame(), bound),
-                atom,
-                Long.MAX_VALUE,
-                node -> stations.get(model.getNodeStation(node)));
-    }
-
-    /** Searches for a path whose vertices are in {@code region}, except near listed targets. */
-    static Result findPathWithin(SearchGraph graph, Atom atom, long visitLimit, IntPredicate region) {
-        IntFunction<Exploration> startAt = node -> new Exploration(graph, node, region);
-        return runSearch(
-                new PathSearch(
-                        graph,
-                        atom,
-                        startAt.apply(atom.start()),
-                        atom.isConnection() ? startAt.apply(atom.target()) : null),
-                visitLimit);
+        return node -> stations.get(model.getNodeStation(node));
     }
 
     private static Result runSearch(PathSearch search, long visitLimit) {

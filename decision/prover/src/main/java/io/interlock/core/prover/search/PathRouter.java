@@ -106,8 +106,13 @@ final class PathRouter {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
         }
         BarrierFilter filter = createFilter(cache, atom, barrier);
-        PathFinder.Result path = PathFinder.findPathWithin(
-                new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN), atom, budget.requireVisits(), filter);
+        PathSearch search = PathSearch.startWithin(new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN), atom, filter);
+        if (budget.advanceSearch(search, 2 * CutSearch.EXACT_VISIT_LIMIT) == PathFinder.Outcome.LIMIT_REACHED
+                && CutSearch.ofStart(cache, atom, barrier).checkOnCoarseGraph()) {
+            return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
+        }
+        budget.advanceSearch(search, Long.MAX_VALUE);
+        PathFinder.Result path = search.getResult();
         hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
         budget.requireSteps();
         return path;

@@ -5,6 +5,7 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.search.PathFinder.Outcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A resumable search for a path of one atom. If its targets can be listed, it also proceeds from them. */
@@ -13,6 +14,9 @@ final class PathSearch {
     private static final int MAX_ONE_SIDED_VISITS = 24;
 
     private static final int TARGETS_PER_VISIT = 8;
+
+    /** After this many visits, each side of a connection heads for the other. */
+    private static final int MIN_DIRECTED_VISITS = 128;
 
     private final SearchGraph graph;
     private final Atom atom;
@@ -37,12 +41,21 @@ final class PathSearch {
                 atom.isConnection() ? graph.getExploration(atom.target()) : null);
     }
 
-    PathSearch(SearchGraph graph, Atom atom, Exploration forward, @Nullable Exploration backward) {
+    private PathSearch(SearchGraph graph, Atom atom, Exploration forward, @Nullable Exploration backward) {
         this.graph = graph;
         this.atom = atom;
         this.forward = forward;
         this.backward = backward;
         nextListingCount = atom.ignoredNodes() == null ? 0 : Long.MAX_VALUE;
+    }
+
+    /** Starts a search for a path whose vertices are in {@code region}, except near listed targets. It shares no work. */
+    static PathSearch startWithin(SearchGraph graph, Atom atom, IntPredicate region) {
+        return new PathSearch(
+                graph,
+                atom,
+                new Exploration(graph, atom.start(), region),
+                atom.isConnection() ? new Exploration(graph, atom.target(), region) : null);
     }
 
     /** Continues until the search ends, or its sides have together visited {@code visitLimit} nodes. */
@@ -66,6 +79,9 @@ final class PathSearch {
                 Exploration side = forward.getExpandedCount() <= other.getExpandedCount() ? forward : other;
                 if (2L * side.getExpandedCount() >= visitLimit) {
                     break;
+                }
+                if (graph.isContracted && atom.isConnection() && side.getExpandedCount() >= MIN_DIRECTED_VISITS) {
+                    side.directToward(side.equals(forward) ? atom.target() : atom.start());
                 }
                 side.expandNodes(visitLimit - visitLimit / 2, false);
             }

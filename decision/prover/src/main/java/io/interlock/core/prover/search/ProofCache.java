@@ -1,5 +1,7 @@
 package io.interlock.core.prover.search;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Claim;
@@ -11,6 +13,7 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Support;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -82,14 +85,7 @@ public final class ProofCache {
 
     /** Lets {@code kernel} judge {@code request}, and uses {@code search} where it accepts no cached proof. */
     public Judgment judgeCommand(Kernel kernel, CommandRequest request, ProofSearch search) {
-        Command command = request.command();
-        int index = HashCommon.mix(2 * command.device() + (command.isClose() ? 1 : 0)) & (ENTRY_COUNT - 1);
-        Entry entry = entries.get(index);
-        if (entry == null || !entry.command.equals(command)) {
-            entry = new Entry(command);
-            entries.set(index, entry);
-        }
-        CachingProver prover = new CachingProver(entry, search);
+        CachingProver prover = new CachingProver(requireEntry(request.command()), search);
         Judgment judgment = kernel.judgeCommand(request, prover);
         if (judgment.authorization() != null) {
             prover.offerAuthorization(judgment.authorization());
@@ -97,7 +93,17 @@ public final class ProofCache {
         return judgment;
     }
 
-    private static final class CachingProver implements Prover {
+    private Entry requireEntry(Command command) {
+        int index = HashCommon.mix(2 * command.device() + (command.isClose() ? 1 : 0)) & (ENTRY_COUNT - 1);
+        Entry entry = entries.get(index);
+        if (entry == null || !entry.command.equals(command)) {
+            entry = new Entry(command);
+            entries.set(index, entry);
+        }
+        return entry;
+    }
+
+    private final class CachingProver implements Prover {
         private final Entry entry;
         private final ProofSearch search;
         private final LongSet usedKeys = new LongOpenHashSet();
@@ -142,12 +148,17 @@ public final class ProofCache {
             if (claim.kind() == Claim.Kind.PERMIT_PASSES || search.isExhausted()) {
                 return search.findProof(claim);
             }
+            // The proof of a permit without a support is requested by many commands, and rarely depends on them.
+            boolean belongsToPermit = claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && !search.expectsSupport(claim);
+            Entry owner = belongsToPermit
+                    ? requireEntry(requireNonNull(claim.permit()).command())
+                    : entry;
             if (!isRetry) {
-                key = computeKey(claim);
-                while (!usedKeys.add(key)) {
+                key = computeKey(claim) + (belongsToPermit ? (char) SearchHints.Key.hashFormula(claim.formula()) : 0);
+                while (!belongsToPermit && !usedKeys.add(key)) {
                     key++;
                 }
-                offered = entry.getProof(key);
+                offered = owner.getProof(key);
                 if (!offered.steps().isEmpty()) {
                     search.putSolution(claim, new Solution.Proof(offered.steps()));
                     return offered.steps();
@@ -159,7 +170,7 @@ public final class ProofCache {
             long firstStep = search.getStepCount();
             List<Step> proof = search.findProof(claim);
             long visitCount = Workspace.VISITS_PER_STEP * (search.getStepCount() - firstStep);
-            entry.putProof(key, new CachedProof(proof, MIN_CHECK_STEPS + visitCount));
+            owner.putProof(key, new CachedProof(proof, MIN_CHECK_STEPS + visitCount));
             return proof;
         }
 
@@ -185,6 +196,16 @@ public final class ProofCache {
                 search.suggestWorld(conflict, refusal.activePoints());
             }
             return search.getRegionStepLimit(conflict, command);
+        }
+
+        @Override
+        public boolean expectsSupport(Claim claim) {
+            return search.expectsSupport(claim);
+        }
+
+        @Override
+        public void reportSupport(Claim claim, Support support) {
+            search.reportSupport(claim, support);
         }
 
         @Override

@@ -16,6 +16,7 @@ import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.Rules;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -44,6 +45,8 @@ public final class ProofSearch implements Prover {
 
     /** The steps for a proof that only saves later work. */
     private static final long OPTIONAL_SEARCH_STEPS = 1_500;
+
+    private static final long FIRST_CONFLICT_STEPS = 10_000;
 
     private final Workspace workspace;
     private long stepLimit;
@@ -90,8 +93,8 @@ public final class ProofSearch implements Prover {
     @Override
     public List<Step> findProof(Claim claim) {
         boolean needsSupport = claim.kind() == Claim.Kind.COMMAND_PASSES
-                || claim.kind() == Claim.Kind.PERMIT_PASSES
-                || claim.kind() == Claim.Kind.PERMIT_STILL_PASSES;
+                || ((claim.kind() == Claim.Kind.PERMIT_PASSES || claim.kind() == Claim.Kind.PERMIT_STILL_PASSES)
+                        && expectsSupport(claim));
         workspace.setNeedsSupport(needsSupport);
         Solution solution = switch (claim.kind()) {
             case PASSES_AFTER_OPENING, PASSES_AFTER_RECLOSE -> solveFormula(claim.formula(), claim.facts());
@@ -216,6 +219,18 @@ public final class ProofSearch implements Prover {
         Solution routed = earlySolutions.computeIfAbsent(conflict, unused -> search.findSolution(lastViolation));
         remainingConflictSteps -= budget.getUsedSteps();
         return routed == null ? search.getRegionStepLimit() : 0;
+    }
+
+    @Override
+    public boolean expectsSupport(Claim claim) {
+        return !workspace.unwatchablePermits.containsClaim(claim);
+    }
+
+    @Override
+    public void reportSupport(Claim claim, Support support) {
+        if (!support.isWatchable()) {
+            workspace.unwatchablePermits.addClaim(claim);
+        }
     }
 
     /** Another request may have left that proof in the cache, so without a search for it the verdict would depend on them. */
@@ -381,7 +396,7 @@ public final class ProofSearch implements Prover {
         Budget budget = new Budget(
                 workspace,
                 claim.kind() == Claim.Kind.NO_CONFLICT
-                        ? Math.clamp(remainingConflictSteps / 2, stepLimit / 256, stepLimit / 4)
+                        ? getConflictSteps(claim)
                         : Math.min(remainingConflictSteps, optionalSteps));
         if (claim.kind() == Claim.Kind.NO_CONFLICT
                 && lastViolation != null
@@ -403,6 +418,17 @@ public final class ProofSearch implements Prover {
             workspace.undecidedPermits.addClaim(claim);
         }
         return solution;
+    }
+
+    /** The first search is short if a full one for the permit's own proof, which is often easier, can still follow. */
+    private long getConflictSteps(Claim conflict) {
+        long steps = Math.clamp(remainingConflictSteps / 2, stepLimit / 256, stepLimit / 4);
+        boolean isFirstSearch = isPermitSearchReduced && !solutions.containsKey(conflict);
+        return isFirstSearch
+                        && remainingConflictSteps > SHORT_SEARCH_STEPS
+                        && Rules.getRule(conflict.rule()).isDefinedOnOneWorld()
+                ? Math.min(steps, FIRST_CONFLICT_STEPS)
+                : steps;
     }
 
     private long getPermitSearchSteps(Claim stillPasses) {

@@ -22,7 +22,7 @@ final class RegionSearch {
     private final SearchGraph certain;
     private final SearchGraph possible;
     private final Adjacency adjacency;
-    private final Barrier barrier;
+    final Barrier barrier;
     private final Atom barrierAtom;
     private final int[] barrierNodes;
     private final int[] barrierVertices;

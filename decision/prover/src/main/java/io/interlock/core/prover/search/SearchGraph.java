@@ -9,7 +9,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Graph;
 import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.NodeGraph;
+import io.interlock.core.kernel.logic.SingleNodeGraph;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -20,6 +20,7 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -45,6 +46,7 @@ final class SearchGraph {
     final Frame frame;
     final Truth bound;
     final Workspace workspace;
+    final GridModel model;
     final Adjacency adjacency;
 
     final Graph vertices;
@@ -75,11 +77,12 @@ final class SearchGraph {
         Facts facts = worlds.getFacts();
         state = facts.state();
 
-        adjacency = facts.getModel().getAdjacency();
+        model = facts.getModel();
+        adjacency = model.getAdjacency();
         vertices = cache.level == null
-                ? NodeGraph.of(facts)
+                ? SingleNodeGraph.of(facts)
                 : workspace.traversal().getGraphs().selectGraph(facts, frame, cache.level);
-        isContracted = !(vertices instanceof NodeGraph);
+        isContracted = !(vertices instanceof SingleNodeGraph);
         maxVisitCount = GraphSelector.canContract(frame.view()) ? cache.maxVisitCount : Long.MAX_VALUE;
         long points = facts.replacedKey() == IdIndex.ABSENT ? 0 : 1L << facts.replacedKey();
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {

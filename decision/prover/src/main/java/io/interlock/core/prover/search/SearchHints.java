@@ -36,7 +36,7 @@ public final class SearchHints {
         }
 
         /** Builds no deferred operand. Uses no identity hash, which differs between runs of a simulation. */
-        private static int hashFormula(Formula formula) {
+        static int hashFormula(Formula formula) {
             if (formula instanceof Formula.Junction junction) {
                 int hash = junction.isAll() ? 1 : 2;
                 for (int index = 0; index < junction.operands().size(); index++) {

@@ -3,7 +3,6 @@ package io.interlock.core.prover.search;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -12,7 +11,7 @@ import java.util.Arrays;
 final class StationGraph {
     private final int[] firstEdges;
     private final IntList neighbors = new IntArrayList();
-    private final byte[] sourceDistances;
+    private final char[] sourceDistances;
 
     StationGraph(GridModel model) {
         firstEdges = new int[model.getStations().size() + 1];
@@ -32,27 +31,24 @@ final class StationGraph {
             }
             firstEdges[station + 1] = neighbors.size();
         }
-        sourceDistances = computeDistances(sourceStations, IdIndex.ABSENT);
+        sourceDistances = computeDistances(sourceStations);
     }
 
     int getSourceDistance(int station) {
         return sourceDistances[station];
     }
 
-    /** Returns each station's number of lines from {@code origins}. Those farther than {@code lastStation} may have the maximum. */
-    byte[] computeDistances(IntList origins, int lastStation) {
-        byte[] distances = new byte[firstEdges.length - 1];
-        Arrays.fill(distances, Byte.MAX_VALUE);
+    /** Returns each station's number of lines from {@code origins}, or the maximum if there is no path. */
+    char[] computeDistances(IntList origins) {
+        char[] distances = new char[firstEdges.length - 1];
+        Arrays.fill(distances, Character.MAX_VALUE);
         origins.forEach(origin -> distances[origin] = 0);
         IntList queue = new IntArrayList(origins);
         for (int index = 0; index < queue.size(); index++) {
             int station = queue.getInt(index);
-            if (lastStation != IdIndex.ABSENT && distances[station] > distances[lastStation]) {
-                break;
-            }
             for (int edge = firstEdges[station]; edge < firstEdges[station + 1]; edge++) {
                 if (distances[neighbors.getInt(edge)] > distances[station] + 1) {
-                    distances[neighbors.getInt(edge)] = (byte) (distances[station] + 1);
+                    distances[neighbors.getInt(edge)] = (char) (distances[station] + 1);
                     queue.add(neighbors.getInt(edge));
                 }
             }

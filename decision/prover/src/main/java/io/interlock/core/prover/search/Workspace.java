@@ -6,6 +6,8 @@ import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Supplier;
 
 /** What the searches on one state share. Not thread-safe. */
@@ -14,13 +16,23 @@ public final class Workspace {
     public static final int VISITS_PER_STEP = 4;
 
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
+    private static final int MAX_DISTANCE_TABLE_COUNT = 32;
 
     final ArrayPool pool = new ArrayPool();
 
     final HoldViolationCache holdViolations = new HoldViolationCache();
-    final UndecidedPermitCache undecidedPermits = new UndecidedPermitCache();
+
+    /**
+     * The permits whose optional search for a proof that they still pass a rule has reached its limit. Without a support, such a
+     * permit is a candidate for every opening in the grid, and each would repeat that search.
+     */
+    final PermitClaimSet undecidedPermits = new PermitClaimSet();
+
+    /** The permits whose proof of a rule has a support too large to watch, so that an attempt on single nodes is wasted. */
+    final PermitClaimSet unwatchablePermits = new PermitClaimSet();
 
     private final NetworkState state;
+    private final Int2ObjectLinkedOpenHashMap<char[]> distancesByStation = new Int2ObjectLinkedOpenHashMap<>();
     private final Traversal traversal;
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
@@ -116,6 +128,19 @@ public final class Workspace {
 
     boolean isPreliminary() {
         return isPreliminary;
+    }
+
+    /** Returns each station's number of lines from {@code station}. */
+    char[] getDistancesTo(int station) {
+        char[] distances = distancesByStation.getAndMoveToLast(station);
+        if (distances == null) {
+            distances = guide.getStationGraph().computeDistances(IntList.of(station));
+            distancesByStation.put(station, distances);
+            if (distancesByStation.size() > MAX_DISTANCE_TABLE_COUNT) {
+                distancesByStation.removeFirst();
+            }
+        }
+        return distances;
     }
 
     EarthIndex earthIndex() {

@@ -55,7 +55,9 @@ public final class SweepingSupportCache implements SupportCache {
     /** The newest entry comes first. */
     @Override
     public void putEntry(ProvenFormula entry) {
-        if (entry.support.equals(Support.EMPTY) || entry.support.getKeys().size() > MAX_SUPPORT_SIZE) {
+        if (entry.support.equals(Support.EMPTY)
+                || !entry.support.isWatchable()
+                || entry.support.getKeys().size() > MAX_SUPPORT_SIZE) {
             return;
         }
         ProvenFormula[] previous = getEntries(entry.commandIndex);

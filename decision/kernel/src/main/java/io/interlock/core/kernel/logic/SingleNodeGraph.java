@@ -8,9 +8,9 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /** The graph in which each node is a vertex. Only a search of it records a support. */
-public record NodeGraph(Adjacency adjacency, FeatureIndex featureIndex) implements Graph {
-    public static NodeGraph of(Facts facts) {
-        return new NodeGraph(facts.getModel().getAdjacency(), facts.getFeatureIndex());
+public record SingleNodeGraph(Adjacency adjacency, FeatureIndex featureIndex) implements Graph {
+    public static SingleNodeGraph of(Facts facts) {
+        return new SingleNodeGraph(facts.getModel().getAdjacency(), facts.getFeatureIndex());
     }
 
     @Override
