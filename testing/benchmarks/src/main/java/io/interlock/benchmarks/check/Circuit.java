@@ -14,8 +14,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
 
 /** The switches that take a node out of service: closed breakers, closed disconnectors and open earthing switches. */
-record Circuit(IntList breakers, IntList disconnectors, IntList earthingSwitches) {
-    static Circuit findCircuit(TopologyState state, int node) {
+public record Circuit(IntList breakers, IntList disconnectors, IntList earthingSwitches) {
+    public static Circuit findCircuit(TopologyState state, int node) {
         GridModel model = state.getModel();
         IntList zone = state.listRegion(
                 Frame.CONDUCTING.withView(View.WITHOUT_BREAKERS).withMode(Mode.UNKNOWN_INACTIVE), node, Feature.NONE);

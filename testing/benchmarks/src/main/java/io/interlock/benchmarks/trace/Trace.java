@@ -6,6 +6,7 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelBuilder;
@@ -48,6 +49,8 @@ record Trace(GridModel model, List<Event> events) {
         PERMIT_END,
         /** A section, and whether it is held. */
         HOLD,
+        /** A breaker whose trip is reported. */
+        TRIP,
         /** The network version of the changes that follow. */
         VERSION,
         /** A command, and for a dispatch the permit id. */
@@ -71,10 +74,6 @@ record Trace(GridModel model, List<Event> events) {
         String[] parts = grid.split(":", -1);
         ModelDefinition model = GridGenerator.generate(Integer.parseInt(parts[1]), Long.parseLong(parts[2]));
         return GridModel.compile(parts[0].equals("bare") ? removeEarthsAndSensors(model) : model);
-    }
-
-    static String formatCommand(Command command) {
-        return command.device() + " " + command.action() + " " + command.synchronize();
     }
 
     static Trace readFile(Path file, @Nullable Path modelFile) {
@@ -106,7 +105,7 @@ record Trace(GridModel model, List<Event> events) {
         return builder.build();
     }
 
-    private static final class Parser {
+    static final class Parser {
         private int lastPoint;
         private long version;
 
@@ -139,6 +138,10 @@ record Trace(GridModel model, List<Event> events) {
                             ? List.of(new Hold("H" + index, List.of("crew"), "repair"))
                             : List.of();
                     yield new Change(state -> state.setHolds(index, holds));
+                }
+                case TRIP -> {
+                    RecentTrips.Trip trip = new RecentTrips.Trip(index, version);
+                    yield new Change(state -> state.getRecentTrips().addTrip(trip));
                 }
                 case REQUEST -> new Request(parseCommand(words), words.length > 4 ? words[4] : null);
             };

@@ -3,8 +3,6 @@ package io.interlock.benchmarks.trace;
 import io.interlock.archive.History;
 import io.interlock.archive.audit.HistoryReplayer;
 import io.interlock.archive.store.RocksDbStore;
-import io.interlock.benchmarks.check.Grids;
-import io.interlock.benchmarks.trace.Trace.EventType;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
@@ -20,17 +18,11 @@ import io.interlock.core.state.log.LogEntry;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -57,32 +49,28 @@ public final class TraceRecorder implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        GridModel model = Trace.createModel(grid, modelFile);
         try (History history = new History(
                         RocksDbStore.openReadOnly(dataDirectory.resolve(History.DIRECTORY_NAME)),
                         Duration.ofMillis(Long.MAX_VALUE),
                         Long.MAX_VALUE);
-                PrintWriter output = new PrintWriter(
-                        new GZIPOutputStream(Files.newOutputStream(outputFile)), false, StandardCharsets.UTF_8)) {
-            GridModel model = Trace.createModel(grid, modelFile);
-            Recording recording = new Recording(Grids.createNormalState(model), output);
-            recording.writeEvent(EventType.GRID, grid, model.getPoints().size());
-            HistoryReplayer.replayHistory(history, 0, recording);
-            return output.checkError() ? 1 : 0;
+                TraceWriter writer = new TraceWriter(outputFile, grid, model)) {
+            HistoryReplayer.replayHistory(history, 0, new Recording(writer));
         }
+        return 0;
     }
 
     /** Before each decision, writes how the recorded state differs from the replica's. */
     private static final class Recording implements HistoryReplayer.Visitor {
         private final TopologyState recorded;
         private final GridModel model;
-        private final PrintWriter output;
+        private final TraceWriter writer;
         private @Nullable TopologyState source;
         private long changeCount;
-        private int lastPoint;
 
-        Recording(TopologyState recorded, PrintWriter output) {
-            this.recorded = recorded;
-            this.output = output;
+        Recording(TraceWriter writer) {
+            this.writer = writer;
+            recorded = writer.getState();
             model = recorded.getModel();
         }
 
@@ -95,21 +83,16 @@ public final class TraceRecorder implements Callable<Integer> {
                         : null;
                 Permit permit = permitId == null ? null : predecessor.findOutstandingPermit(permitId);
                 if (permitId == null || (permit != null && permit.state() == PermitState.ISSUED)) {
-                    writeEvent(EventType.VERSION, predecessor.getVersion());
+                    writer.writeVersion(predecessor.getVersion());
                     writeChanges(predecessor.getTopology());
                     Command command = new Command(
                             model.getPoints().requireIndex(decision.device()),
                             decision.action(),
                             decision.synchronize());
-                    writeEvent(
-                            EventType.REQUEST, Trace.formatCommand(command) + (permitId == null ? "" : " " + permitId));
+                    writer.writeRequest(command, permitId);
                 }
             }
             return true;
-        }
-
-        void writeEvent(EventType type, Object... words) {
-            output.print(type + Arrays.stream(words).map(word -> " " + word).collect(Collectors.joining()) + "\n");
         }
 
         private void writeChanges(TopologyState state) {
@@ -121,20 +104,13 @@ public final class TraceRecorder implements Callable<Integer> {
             changeCount = state.getChangeCount();
             IntSortedSet points = keys.headSet(state.getNodeKey(0));
             points.forEach(point -> writePermitChanges(point, state.getOutstanding(point)));
-            for (int point : points) {
-                if (state.getReading(point) != recorded.getReading(point)) {
-                    recorded.setReading(point, state.getReading(point));
-                    writeEvent(EventType.READING, point - lastPoint, state.getReading(point));
-                    lastPoint = point;
-                }
-            }
+            points.forEach(point -> writer.writeReading(point, state.getReading(point)));
             for (int key : keys.subSet(
                     state.getNodeKey(0), state.getNodeKey(model.getNodes().size()))) {
                 int section = model.getNodeSection(key - state.getNodeKey(0));
                 List<Hold> holds = state.getHolds(section);
                 if (holds.isEmpty() != recorded.getHolds(section).isEmpty()) {
-                    recorded.setHolds(section, holds);
-                    writeEvent(EventType.HOLD, section, !holds.isEmpty());
+                    writer.writeHold(section, !holds.isEmpty());
                 }
             }
         }
@@ -142,20 +118,12 @@ public final class TraceRecorder implements Callable<Integer> {
         private void writePermitChanges(int device, List<OutstandingCommand> permits) {
             for (OutstandingCommand permit : recorded.getOutstanding(device)) {
                 if (permits.stream().noneMatch(other -> other.permitId().equals(permit.permitId()))) {
-                    recorded.removeOutstanding(device, permit.permitId());
-                    writeEvent(EventType.PERMIT_END, device, permit.permitId());
+                    writer.writePermitEnd(permit);
                 }
             }
             for (OutstandingCommand permit : permits) {
                 if (!recorded.getOutstanding(device).contains(permit)) {
-                    recorded.putOutstanding(permit);
-                    writeEvent(
-                            EventType.PERMIT,
-                            Trace.formatCommand(permit.command()),
-                            permit.permitId(),
-                            permit.phase(),
-                            permit.checkVersion(),
-                            permit.windowEndMs());
+                    writer.writePermit(permit);
                 }
             }
         }

@@ -14,7 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 
-/** The work, CPU time and allocation of the requests in one replay of a {@link Trace}, from empty caches. */
+/** The work, CPU time and allocation of the requests in one replay of a {@link Trace}, from prepared indexes and no cached proof. */
 record TraceReplay(long[] stepCounts, long[] cpuTimesNs, long allocatedBytes, int permittedCount, int undecidedCount) {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
@@ -30,6 +30,10 @@ record TraceReplay(long[] stepCounts, long[] cpuTimesNs, long allocatedBytes, in
             switch (event) {
                 case Trace.Change change -> change.action().accept(state);
                 case Trace.Request(Command command, String permitId) -> {
+                    if (stepCounts.isEmpty()) {
+                        // A replica prepares its contexts before it decides.
+                        evaluator.renewSupports();
+                    }
                     long firstStep = state.getWorkMeter().getStepCount();
                     allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
                     long startNs = THREADS.getCurrentThreadCpuTime();

@@ -17,10 +17,11 @@ class WorkGateTest {
         return ReplayBenchmark.listTraceFiles(Path.of("traces"));
     }
 
+    /** {@link #staysWithinCommittedFigures} ties these figures to the replays. */
     @Test
     void leavesRequestsUndecided() throws IOException {
         List<WorkFigures> figures = listTraceFiles().stream()
-                .map(file -> TraceReplay.replayTrace(Trace.readFile(file, null)).getFigures())
+                .map(file -> Json.read(WorkFigures.getFile(file), WorkFigures.class))
                 .toList();
 
         KnownBugs.expectFailure(
