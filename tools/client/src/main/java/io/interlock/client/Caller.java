@@ -3,6 +3,7 @@ package io.interlock.client;
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
 import io.interlock.client.ApiCall.RetryPolicy;
+import io.interlock.core.api.Request;
 import io.interlock.protocol.codec.ExtensibleCodes;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
@@ -50,9 +51,10 @@ final class Caller {
         return requestIds.get();
     }
 
-    /** Posts a fast, logged request that has a {@code requestId}. */
+    /** Posts a fast, logged request. One without a {@code requestId} gets one, because it may be sent several times. */
     <T> CompletableFuture<T> postJson(String uri, Object body, Class<T> replyType) {
-        return sendJson(HttpMethod.POST, uri, body, RetryPolicy.COPIED, replyType);
+        boolean lacksKey = body instanceof Request request && request.requestId() == null;
+        return sendJson(HttpMethod.POST, lacksKey ? appendRequestId(uri) : uri, body, RetryPolicy.COPIED, replyType);
     }
 
     /** Posts a fast request that changes nothing. */
@@ -62,12 +64,7 @@ final class Caller {
 
     /** Sends a logged request that has no field besides its path parameter and a new {@code requestId}. */
     <T> CompletableFuture<T> sendAction(HttpMethod method, String uri, Class<T> replyType) {
-        return sendJson(
-                method,
-                uri + encodeQuery(Map.of("requestId", createRequestId())),
-                Map.of(),
-                RetryPolicy.COPIED,
-                replyType);
+        return sendJson(method, appendRequestId(uri), Map.of(), RetryPolicy.COPIED, replyType);
     }
 
     <T> CompletableFuture<T> sendJson(
@@ -102,6 +99,10 @@ final class Caller {
         ApiCall call =
                 new ApiCall(HttpMethod.GET, uri, token, ApiHeaders.JSON, Buffer.buffer(), RetryPolicy.BEFORE_BODY);
         return client.executeCall(call, response -> new BodyCopier(response, output, idleTimeoutMs).copyBody());
+    }
+
+    private String appendRequestId(String uri) {
+        return uri + encodeQuery(Map.of("requestId", createRequestId()));
     }
 
     private static <T> T decodeReply(Buffer reply, Class<T> type) {

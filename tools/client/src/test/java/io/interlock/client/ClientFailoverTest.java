@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.codec.Json;
@@ -78,6 +79,18 @@ class ClientFailoverTest {
         assertThat(deadlines).map(LogTime::incarnation).containsExactly(3L, 3L);
         assertThat(deadlines.getFirst().timeMs()).isBetween(500_000L, 530_000L);
         assertThat(deadlines.getLast().timeMs()).isBetween(900_000L, 920_000L);
+    }
+
+    @Test
+    void givesACommandWithoutAKeyOneForAllItsAttempts() {
+        List<String> keys = new CopyOnWriteArrayList<>();
+        Consumer<HttpServerRequest> recordKey = request -> keys.add(String.valueOf(request.getParam("requestId")));
+        Session session = connect(60_000, List.of(recordKey, recordKey.andThen(failWith(409))));
+
+        assertThatThrownBy(session.submitCommand(new Request.Command(null, "Q0", Action.OPEN, false, null, true))::join)
+                .hasMessageContaining("HTTP 409");
+
+        assertThat(keys).doesNotContain("null").containsOnly(keys.getFirst());
     }
 
     @Test
