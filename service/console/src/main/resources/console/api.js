@@ -5,6 +5,11 @@ import { createDeadlineHeaders, findDeadline, findLatestDeadline, recordLogTime 
 const ATTEMPT_TIMEOUT_MS = 3000;
 const RETRY_PERIOD_MS = 10_000;
 const RETRY_DELAY_MS = 100;
+/** A successor needs a copy before its election. A follower forwards the request, so only its own failure needs one. */
+const COPY_DELAY_AT_LEADER_MS = 5;
+const COPY_DELAY_AT_FOLLOWER_MS = 50;
+/** The statuses of a copy that say nothing about the request. */
+const INDEFINITE_COPY_STATUSES = [401, 403, 410, 429, 500, 503];
 const SETTLEMENT_INTERVAL_MS = 1000;
 const DOWNLOAD_TIMEOUT_MS = 600_000;
 const UNRESOLVED_REQUEST_LIFETIME_MS = 300_000;
@@ -15,6 +20,7 @@ const signOutListeners = [];
 const abortControllersByBaseUrl = new Map();
 /** The latest submission of each requestId whose outcome is not settled. */
 const submissionsByRequestId = new Map();
+const rolesByOrigin = new Map();
 let baseUrls = [location.origin];
 let currentIndex = 0;
 let user = null;
@@ -103,6 +109,7 @@ function getAbandonSignal(baseUrl) {
 
 export async function sendRequest(url, options, token = getToken()) {
   const response = await fetch(url, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token}` } });
+  rolesByOrigin.set(new URL(url, location.href).origin, response.headers.get("interlock-role"));
   recordLogTime(response.headers.get("interlock-log-time"));
   if (response.status === 401 && token !== null && token === getToken()) {
     signOut("You were signed out: your token was revoked or has expired, or your account was disabled.");
@@ -120,19 +127,42 @@ async function attemptCall(url, request, { token, timeoutMs = ATTEMPT_TIMEOUT_MS
   }
 }
 
+/** Makes the first attempt of a new logged request. If it is slow, the other replicas get copies, which may answer first. */
+async function attemptWithCopies(baseUrl, path, request, options) {
+  const { promise, resolve } = Promise.withResolvers();
+  const copy = { ...request, headers: { ...request.headers, "interlock-copy": "1" } };
+  const sendCopy = async (otherUrl) => {
+    const result = await attemptCall(otherUrl + path, copy, options);
+    if (!INDEFINITE_COPY_STATUSES.includes(result.status)) {
+      resolve(result);
+    }
+  };
+  const timer = setTimeout(
+    () => baseUrls.filter((url) => url !== baseUrl).forEach(sendCopy),
+    rolesByOrigin.get(new URL(baseUrl).origin) === "LEADER" ? COPY_DELAY_AT_LEADER_MS : COPY_DELAY_AT_FOLLOWER_MS,
+  );
+  const { status, reply } = await Promise.race([attemptCall(baseUrl + path, request, options), promise]);
+  clearTimeout(timer);
+  // The requestId is new, so the service can have replayed only the answer to this request.
+  return { status, reply: reply.replayed ? { ...reply, replayed: false } : reply };
+}
+
 /**
  * Sends an idempotent request until a replica gives a definite response. `body` is a string or a file.
- * `options.timeoutMs` limits one attempt, and `options.createHeaders` returns its headers.
+ * `options.timeoutMs` limits one attempt, and `options.createHeaders` returns its headers. `options.isNewLoggedRequest`
+ * allows copies.
  */
 export async function callApi(method, path, body, options = {}) {
   const startTimeMs = performance.now();
   // A retry must not use the token of a user who signed in meanwhile.
   const attemptOptions = { token: getToken(), ...options };
-  for (;;) {
+  for (let isCopied = options.isNewLoggedRequest; ; isCopied = false) {
     const baseUrl = getBaseUrl();
     const abandonSignal = options.followsStream ? getAbandonSignal(baseUrl) : null;
     const request = { method, body, headers: options.createHeaders?.() };
-    const { status, reply } = await attemptCall(baseUrl + path, request, attemptOptions, abandonSignal);
+    const { status, reply } = await (isCopied
+      ? attemptWithCopies(baseUrl, path, request, attemptOptions)
+      : attemptCall(baseUrl + path, request, attemptOptions, abandonSignal));
     if (status < 300) {
       return reply;
     }
@@ -234,7 +264,7 @@ async function sendLoggedRequest(method, path, body, requestId, isRetry) {
   submissionsByRequestId.set(requestId, submission);
   let isResolved = true;
   try {
-    return await callApi(method, path, request.body, { createHeaders });
+    return await callApi(method, path, request.body, { createHeaders, isNewLoggedRequest: !isRetry && !body.requestId });
   } catch (error) {
     // Status 401 says nothing about an earlier attempt.
     isResolved = !isOutcomeUnknown(error) && error.status !== 401;

@@ -84,6 +84,25 @@ abstract class RequestOutcomeCases extends AbstractConsoleCases {
         browser.waitForElement("aside .reading [data-value=CLOSED]");
     }
 
+    /** No original leaves the browser, as if every replica that it tries were paused. */
+    @Test
+    void showsTheAnswerOfTheLeaderToACopy() {
+        cluster.openSession("admin1")
+                .getAdministration()
+                .transferLeadership("r2")
+                .join();
+        browser.searchElement(FEEDER);
+        browser.executeScript("""
+                const send = fetch;
+                window.fetch = (url, options) => url.endsWith("/v1/commands") && !options.headers["interlock-copy"]
+                    ? new Promise(() => {})
+                    : send(url, options);
+                """);
+        browser.clickButton("Open now");
+
+        browser.waitForElement("aside .decision [data-value=REFUSED]");
+    }
+
     @Test
     void notifiesOfACommandThatAReloadInterrupted() {
         browser.searchElement(FEEDER);
