@@ -26,6 +26,7 @@ final class CommandGate {
     /** A running gateway answers the announcement of a new leader within this time, plus its round trip. */
     private static final long CONTACT_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
+    private static final long CONTACT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
@@ -91,7 +92,7 @@ final class CommandGate {
                 && (announcementTimeNs == null
                         || loop.getMonotonicTimeNs() - announcementTimeNs
                                 < CONTACT_TIMEOUT_NS + session.getBoundedRoundTripNs())) {
-            loop.schedule(CHECK_INTERVAL_NS, () -> admitAfterContact(target, admission));
+            loop.schedule(CONTACT_CHECK_INTERVAL_NS, () -> admitAfterContact(target, admission));
             return;
         }
         // Without an alternative, a gateway that is only slow can still deliver the command.

@@ -67,6 +67,7 @@ public final class Replica implements LogListener {
     private final PeerLevels peerLevels = new PeerLevels();
     private final ClockSynchronizer clockSynchronizer;
     private final OperationRouter router;
+    private final ReceiptListener receipts;
     private final OperationExecutor executor;
     private final ArchiveCopier archiveCopier;
     private final StateWorkers workers;
@@ -121,7 +122,8 @@ public final class Replica implements LogListener {
         context.committed().addEntryListener(observations::handleEntry);
         context.committed().addListener(observations);
         context.committed().addListener(new SupervisionMetrics(context));
-        context.committed().addListener(new ReceiptListener(context.committed(), loop, router));
+        receipts = new ReceiptListener(context.committed(), loop, environment.backgroundExecutor(), router);
+        context.committed().addListener(receipts);
     }
 
     /** Binds the gateway address and starts the log of {@code environment}. Callable from any thread. */
@@ -206,6 +208,9 @@ public final class Replica implements LogListener {
         receiver = new OperationReceiver(term);
         clockSynchronizer.changeLeader();
         router.changeLeader(term, leaderId);
+        if (leaderId == null) {
+            receipts.answerHeldCopies();
+        }
     }
 
     @Override

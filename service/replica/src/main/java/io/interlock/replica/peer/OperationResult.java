@@ -2,7 +2,10 @@ package io.interlock.replica.peer;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.RejectedRequest;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Resource;
 import io.interlock.replica.ServiceException;
@@ -16,6 +19,14 @@ import java.util.concurrent.CompletableFuture;
     @JsonSubTypes.Type(value = OperationResult.Failed.class, name = "failed")
 })
 public sealed interface OperationResult {
+    static OperationResult fromReceipt(Receipt receipt, boolean isReplayed) {
+        return switch (receipt.reply()) {
+            case RejectedRequest rejected -> new Rejected(rejected.rejection());
+            case Decision decision when isReplayed -> new Committed(decision.markReplayed());
+            default -> new Committed(receipt.reply());
+        };
+    }
+
     default void completeFuture(CompletableFuture<Resource> future) {
         switch (this) {
             case Committed committed -> future.complete(committed.reply());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Submission;
 import io.interlock.protocol.http.LogTime;
 import io.interlock.replica.RequestCredential;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -98,14 +100,11 @@ public final class OperationRouter {
         }
 
         /** Only the leader knows whether an earlier decision is a replay for this call. */
-        boolean isAnsweredBy(CommittedReceipt answer) {
-            boolean isFirstReply = answer.logTimeMs() >= minLogTimeMs
+        boolean isFirstReply(CommittedReceipt answer) {
+            return answer.logTimeMs() >= minLogTimeMs
                     || (arrival != null
                             && arrival.term() == answer.term()
                             && arrival.networkVersion() < answer.networkVersion());
-            return operation instanceof LeaderOperation.Decide(Submission submission)
-                    && submission.equals(answer.receipt().submission())
-                    && (isFirstReply || !(answer.receipt().reply() instanceof Decision));
         }
 
         @Nullable
@@ -169,13 +168,33 @@ public final class OperationRouter {
         return key != null && callsByKey.containsKey(key);
     }
 
+    List<ReceiptKey> listHeldKeys() {
+        return callById.values().stream()
+                .filter(call -> call.isHeld)
+                .map(Call::findKey)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     void answerCalls(CommittedReceipt answer) {
-        for (Call call : List.copyOf(
-                callsByKey.getOrDefault(ReceiptKey.of(answer.receipt().submission()), List.of()))) {
-            if (call.isAnsweredBy(answer)) {
-                handleResponse(new OperationResponse(call.id, answer.toResult(call.isRepetition)));
+        for (Call call : listCalls(answer.receipt())) {
+            if (call.isFirstReply(answer) || !(answer.receipt().reply() instanceof Decision)) {
+                handleResponse(new OperationResponse(
+                        call.id, OperationResult.fromReceipt(answer.receipt(), call.isRepetition)));
             }
         }
+    }
+
+    void replayReceipt(Receipt receipt) {
+        listCalls(receipt)
+                .forEach(call ->
+                        handleResponse(new OperationResponse(call.id, OperationResult.fromReceipt(receipt, true))));
+    }
+
+    private List<Call> listCalls(Receipt receipt) {
+        return callsByKey.getOrDefault(ReceiptKey.of(receipt.submission()), List.of()).stream()
+                .filter(call -> call.operation.equals(new LeaderOperation.Decide(receipt.submission())))
+                .toList();
     }
 
     public void handleResponse(OperationResponse response) {
