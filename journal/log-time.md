@@ -15,7 +15,7 @@ A permit lasts 30 s and a reading 2 s, in real time. A new leader does not know 
 
 ## Details
 
-- Followers probe the log time every 100 ms. The reply plus the time since the probe was sent is an upper bound. A leader publishes
+- The [faster takeover](leader-takeover.md#the-clock-bound) changed when a leader publishes its time. Before that, followers probed the log time every 100 ms. The reply plus the time since the probe was sent is an upper bound. A leader publishes
   its time only after it has committed an entry.
 - The bound exceeds the old clock by the probe's one-way delay, 2 ms of rounding and 0.1% of the sample's age.
 - Using only the newest sample is wrong: a probe that waits 1.8 s in a paused leader gives a bound 1.8 s too high, and a failover

@@ -1,7 +1,7 @@
 # Known bug 19: A leader's failure exceeds 250 ms on four cores
 
 **Found by** the fault check on separate virtual machines: up to 782 ms after a kill. There, the successor's state thread [waited for a core](../answer-time.md#leader-failures-on-replicas-with-four-cores)
-behind the optimizing compiler. **Open: not reproduced, and nothing was changed.**
+behind the optimizing compiler. The protocol's share was cut by the [faster takeover](../leader-takeover.md); the wait for a core was not reproduced.
 
 **Measured** at 2f981e13 on an otherwise idle 32-core AMD EPYC virtual machine. `taskset` gave each replica and gateway four cores of its own, and the simulator and the harness twelve.
 There were no network namespaces and no added delay. The third successor of each run had restarted about 20 s before.
@@ -20,5 +20,5 @@ Each of the 15 kills took one term, and `RECOVERY` passed. The cores waited for 
 
 **What remains.** The slow runs had a host that took CPU time, which these lack. Pauses, power loss and three sites were not measured again.
 
-**Test.** `SiteFailoverTest.answersAClientAtAnotherSiteLateAfterAGradualCutOff` is expected to fail. At three sites with 2% loss, the slowest of 20 simulated failovers takes 239 ms
+**Test.** `SiteFailoverTest.answersAClientAtAnotherSiteInTimeAfterAGradualCutOff` failed on 4.0.0. At three sites with 2% loss, the slowest of 20 simulated failovers took 239 ms
 without any CPU time, and a client at another site adds 20 ms. No test shows the wait for a core: the simulation has no scheduler.

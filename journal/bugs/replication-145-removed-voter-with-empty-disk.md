@@ -14,4 +14,4 @@ address would bring back [replication-110](replication-110-restore-lets-old-host
 
 **Other seeds.** In 200040, 200664, 200721, 200848, 201024 and 201874, one change of members stayed pending for the 2 s in which the test adds
 the removed replicas again, so its other requests were refused. All six passed in a copy of the test that retries for longer. The delay of
-about 2 s equals `Ticks.SNAPSHOT_RETRY_INTERVAL`, but its cause was not traced. No seed showed two histories.
+about 2 s equals `Ticks.SNAPSHOT_RETRY_INTERVAL`, because a follower dropped a snapshot that arrived while it installed another. It now keeps the latest. No seed showed two histories.
