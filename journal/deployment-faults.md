@@ -28,6 +28,9 @@ The first test of HTTP/1.0 passed without the fix, because it used plain HTTP. O
 64 KiB buffer to count, so a body that expands beyond the limit is refused before any memory is allocated or any JSON is parsed. Parsing from the
 stream would have built up to 512 MiB worth of objects before the refusal. An oversized `Content-Length` is now refused before its body is read.
 
+With three replicas on three shared cores, `model propose` of 12,600 stations (278 MB, 19 MB compressed) took 22 s, and the approval 2.4 s. A few seconds later
+both followers were still behind; their recovery was not timed. A body that expands to 2 GB was refused in 0.5 s, and the uncompressed file in 0.05 s. One run each.
+
 ## Open
 
 - The Java client uses Vert.x's asynchronous resolver. One name never delays another, but it keeps no last address.

@@ -10,6 +10,7 @@ import io.interlock.core.explain.EvidencePath.Evidence;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts texts) {
     private static final int MAX_UNKNOWN_DEVICES = 16;
     private static final String UNDECIDED_REMEDY = "have nearby links restored and unused permits cancelled";
+    private static final String INSEPARABLE_REMEDY =
+            "no switching in this grid can isolate it, so have it isolated and earthed on site";
 
     Reason createDeviceReason(ReasonCode code, @Nullable String ignoredPermitId) {
         int device = movement.device();
@@ -102,7 +105,7 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
         String remedy = targetId != null && Rules.getRule(code).namesDisconnectors()
                 ? Uncertainty.ofPoint(state, state.getModel().getPoints().requireIndex(targetId))
                         .getRemedy()
-                : Remedies.getRemedy(code);
+                : isInseparable(code, detail.evidence()) ? INSEPARABLE_REMEDY : Remedies.getRemedy(code);
         if (dependency.isUndecided()) {
             finding = ReasonClause.of(
                     MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of("hazard", Hazards.getHazard(code))));
@@ -128,6 +131,20 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
                 remedy,
                 listUnknownDevices(points, cause),
                 cause != null && cause.permit() != null ? cause.permit() : findPermit(points));
+    }
+
+    /** Returns whether the path from an earth to its source lacks the switch that the usual remedy would open, as on a tie line. */
+    private boolean isInseparable(ReasonCode code, Evidence evidence) {
+        return movement.isEarthing()
+                && !evidence.path().isEmpty()
+                && evidence.path().getLast().type() == Reason.ElementType.SOURCE
+                && (code == ReasonCode.EARTH_ENERGIZED
+                        ? evidence.switches().isEmpty()
+                        : code == ReasonCode.EARTH_NOT_ISOLATED
+                                && evidence.switches()
+                                        .intStream()
+                                        .allMatch(device ->
+                                                state.getModel().getSwitchKind(device) == SwitchKind.BREAKER));
     }
 
     private Reason assembleReason(

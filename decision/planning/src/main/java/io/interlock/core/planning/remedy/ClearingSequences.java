@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -35,6 +36,9 @@ import java.util.stream.IntStream;
 final class ClearingSequences {
     /** A second connection closes at most a breaker and two disconnectors at each of two ends. */
     private static final int MAX_BYPASS_CLOSE_COUNT = 6;
+
+    /** A side with more is a grid of its own, which no remedy shuts down. */
+    private static final int MAX_ISLAND_SOURCE_COUNT = 6;
 
     private final PlanBuilder plan;
     private final NodeGraph graph;
@@ -92,8 +96,9 @@ final class ClearingSequences {
         return plan.tryWithOverrides(
                 overrides,
                 () -> plan.chooseCheapest(preparations.stream()
-                        .<BooleanSupplier>map(preparation -> () -> moveAfter(preparation))
-                        .toList()));
+                                .<BooleanSupplier>map(preparation -> () -> moveAfter(preparation))
+                                .toList())
+                        || (isUnsynchronized() && moveAfter(this::disconnectIslandSources)));
     }
 
     /** For an opening of a device that cannot be operated: isolates it, or else opens the nearest operable breakers. */
@@ -220,8 +225,34 @@ final class ClearingSequences {
     private boolean openSynchroCheckBreakers(int terminal) {
         int[] breakers = Sequences.findOperableBreakers(plan, IntStream.of(terminal), device)
                 .toArray();
-        return reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.UNSYNCHRONIZED_PARALLEL)
+        return isUnsynchronized()
                 && IntStream.of(breakers).allMatch(graph::hasSynchroCheck)
                 && Sequences.openBreakers(plan, IntStream.of(breakers));
+    }
+
+    /**
+     * The last resort without a synchro-check relay: the smaller side that has only its own generators loses them, and is
+     * then energized from the other. A close that depends on unknown readings is no reason for that.
+     */
+    private boolean disconnectIslandSources() {
+        GridModel model = plan.getModel();
+        IntSet externalNodes = new IntOpenHashSet(model.getDefinition().sources().stream()
+                .filter(source -> source.externalNetwork() != null)
+                .mapToInt(source -> model.getNodes().requireIndex(source.node()))
+                .toArray());
+        return reasons.stream().noneMatch(Reason::dependsOnUnknown)
+                && graph.getTerminals(device)
+                        .mapToObj(terminal -> graph.collectRegion(IntStream.of(terminal), graph::mayConduct))
+                        .filter(side -> side.intStream().noneMatch(externalNodes::contains))
+                        .min(Comparator.comparingInt(IntSet::size))
+                        .map(side -> IntArrayList.toList(side.intStream().filter(graph::hasSource)))
+                        .filter(sourceNodes -> sourceNodes.size() <= MAX_ISLAND_SOURCE_COUNT)
+                        .filter(sourceNodes -> Sequences.openBreakers(
+                                plan, Sequences.findOperableBreakers(plan, sourceNodes.intStream(), device)))
+                        .isPresent();
+    }
+
+    private boolean isUnsynchronized() {
+        return reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.UNSYNCHRONIZED_PARALLEL);
     }
 }

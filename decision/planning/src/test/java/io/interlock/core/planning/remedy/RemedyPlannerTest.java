@@ -165,6 +165,29 @@ class RemedyPlannerTest {
     }
 
     @Test
+    void disconnectsTheGeneratorsOfAnIslandThatCannotBeSynchronized() {
+        grid = createIsland();
+
+        assertThat(clearRefusal(CLOSE, "M0"))
+                .containsExactlyInAnyOrder("G0", "H0", "M0")
+                .endsWith("M0");
+        assertThat(grid.isLive("island")).isTrue();
+    }
+
+    @Test
+    void advisesNoSwitchingAgainstASourceThatNoSwitchSeparates() {
+        grid = createIsland();
+
+        assertThat(findRemedy(CLOSE, "T8").reasons())
+                .extracting(Reason::message)
+                .hasSize(2)
+                .allMatch(message -> message.contains("no switching in this grid can isolate it"));
+        assertThat(findRemedy(CLOSE, "B8").reasons())
+                .extracting(Reason::message)
+                .anyMatch(message -> message.contains("first open the breakers"));
+    }
+
+    @Test
     void clearsEveryLockedRefusalOfAHealthyGrid() {
         for (ModelDefinition.Switch device : grid.getDefinition().switches()) {
             Remedy remedy = findRemedy(device.normalPosition() == Position.OPEN ? CLOSE : OPEN, device.id());
@@ -200,6 +223,23 @@ class RemedyPlannerTest {
         SimulatedGrid chain = new SimulatedGrid((hasLoadInB ? network.addLoad("DB", "b2") : network).buildDefinition());
         chain.silenceStations(List.of("B"));
         return chain;
+    }
+
+    /** N - tie with T8 -[T9]- -[T0]- bus with B8 -[M0, open]- island with the load D, and G and H behind G0 and H0 */
+    private static SimulatedGrid createIsland() {
+        return new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("N", "tie", "north")
+                .addEarthingSwitch("T8", "tie", Position.OPEN)
+                .addDisconnector("T9", "tie", "bay", Position.CLOSED)
+                .addBreaker("T0", "bay", "bus", Position.CLOSED)
+                .addEarthingSwitch("B8", "bus", Position.OPEN)
+                .addBreaker("M0", "bus", "island", Position.OPEN)
+                .addLoad("D", "island")
+                .addBreaker("G0", "island", "g", Position.CLOSED)
+                .addSource("G", "g")
+                .addBreaker("H0", "island", "h", Position.CLOSED)
+                .addSource("H", "h")
+                .buildDefinition());
     }
 
     private Remedy findRemedy(Action action, String device) {
