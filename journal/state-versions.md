@@ -20,6 +20,8 @@ an activation, or after 8,192 changed keys (about 83 stations). At 4,200 station
   `ArchitectureTest` limits the callers.
 - **Contexts are pooled** (`ContextPool`). The least recently used one is refreshed every 100 ms, so a new leader and a burst find current indexes. One whose task threw is dropped, since a leader may later trust its index.
 - **An activation continues a prepared migration** (`TableMigration`), by the same comparison of pages. The full migration is that code, started from blank tables, so there is no second implementation. Before the approval the leader also builds spare contexts for the next model.
+- **A new term restarts timers lazily** (`PermitStore`). Successive restarts equal one with the sum of their unproven times, and a restart only postpones. So each row keeps the term in which it was stored, a read applies what has happened since,
+  and a timer that fires early is set again. `isTimerDue` stays exact, because the verifier compares it between replicas. Snapshots have the same bytes. Only a pass over the stations' links remains.
 
 ## Each change alone
 
@@ -31,7 +33,9 @@ other cores were busy. They vary by about 30%. "+" adds the next permit.
 | Pages | Copy or publication | 2 (4.0.0, with permits only) | 0.005 |
 | Prepared migration and spare contexts | Activation of a model that shifts every index | 168 + 78 | 7 + 3 |
 | Permits indexed by device, clock errors added in place | Leader change | 33 + 44 | 20 to 27 + 34 to 39 |
-| A new term logs no key for a moved window end, and the standby has all its indexes | Leader change | 20 to 27 + 34 to 39 | 20 + 2 |
+| A new term logs no key for a moved window end (since replaced by the next row), and the standby has all its indexes | Leader change | 20 to 27 + 34 to 39 | 20 + 2 |
+| Timers restart lazily | Leader change; its first time in a process | 20 + 2; 54 + 2 | 2.3 + 1.8; 9 + 2 |
+| One status update for each changed reading, not two | All stations turn stale | 90 + 110 | 67 + 114 |
 | A change log for a quarter of the keys | 100 stations lose their link | not measured | 4 + 11 to 19 |
 | A worker proves the obligations of the permit that it would issue | Share of renewals in the state thread's attempt with hints | 21% | under 2% |
 
@@ -48,7 +52,10 @@ payload with a link event, an activation visited the verifications of every stat
 | An incremental activation keeps a permit that it must void | `PreparedActivationTest` compares with the full migration, also from discarded branches |
 | The leader no longer applies its entries a second time | `TestInterlock` compares the effects and snapshots of leader and follower; `CommittedState` accepts only a result that continues its own version |
 | Persistent maps iterate in another order | `ReleasedHistoryTest` compares bytes with 4.0.0; `TimedTableTest` |
+| A lazy timer fires at another time than an eager one | `TimerRestartTest`; the leader changes in `ReleasedHistoryTest` |
 | Readers retain versions | Verification holds at most 8,192, and queries one for each worker. Not measured under load |
+
+Each of eight deliberate omissions in the comparison of pages and in the incremental migration failed one of these tests.
 
 ## What stands in the way
 
@@ -70,9 +77,6 @@ save the first row, at the price of new trusted code. The designs that remain, i
 1. Write notes, basis and the encoded proof on a worker, on the exact predecessor, and replace the entry before it is encoded, as a delegated refusal does. That needs no trust, and saves about a fifth.
 2. Apply a worker's predicted permits to a scratch branch, let workers run the whole kernel on each exact predecessor, and log the longest prefix that they confirm. It needs no new trust either. But each request is checked twice, each worker follows every change, and telemetry must pause meanwhile.
 
-**A new term is not constant time.** It rewrites the timer of each dispatched permit, at 10 us each. A lazy version is exact in principle: a restart adds the unproven time to each window's end, and raises each doubt time to at least the term's start plus one delivery.
-But `isTimerDue` must stay exact for the verifier, and the window ends order conflicts.
-
-**Staleness is still stored by point.** If all 4,200 stations turn stale in one entry, that takes 90 ms, and the next check 110 ms. Storing it by station would remove only the first part, and add a load to every read of a status. The second part compares the supports of all permits again.
+**Staleness is still stored by point.** If all 4,200 stations turn stale in one entry, that takes 67 ms, and the next check 110 ms. Storing it by station would remove only the first part, and add a load to every read of a status. The second part compares the supports of all permits again.
 
 **The model is still in each snapshot and in one log entry.** Naming it by its hash needs a format level and a transfer of blobs between replicas.

@@ -51,7 +51,9 @@ public final class Decider {
     /** The gateways whose links date from an earlier term, until they send a batch in this one. */
     private final Set<String> unconfirmedGateways = new TreeSet<>();
 
-    private TelemetryProgress telemetryProgress;
+    /** Null until {@link #startTerm}, or the first batch of a decider that continues a term. */
+    private @Nullable TelemetryProgress telemetryProgress;
+
     private long termStartMs;
     private long logTimeMs;
     private long wallTimeMs;
@@ -64,7 +66,7 @@ public final class Decider {
         this.archive = archive;
         this.sink = sink;
         logTimeMs = state.getLogTimeMs();
-        telemetryProgress = new TelemetryProgress(state, new StreamMerger.TermStart(logTimeMs, 0, Set.of()));
+        termStartMs = logTimeMs;
     }
 
     /** Emits the first entry of the term. Log time may jump only here; see {@link EntryContent.NewTerm}. */
@@ -166,6 +168,9 @@ public final class Decider {
             unconfirmedGateways.remove(batch.gateway());
         }
 
+        if (telemetryProgress == null) {
+            telemetryProgress = new TelemetryProgress(state, new StreamMerger.TermStart(termStartMs, 0, Set.of()));
+        }
         return new TelemetryFilter(state, telemetryProgress, batch.gateway(), logTimeMs, this::emitEntry)
                 .filterBatch(batch);
     }

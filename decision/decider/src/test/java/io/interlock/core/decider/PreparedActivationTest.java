@@ -29,6 +29,7 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.StateWriter;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.generator.GridGenerator;
 import java.util.ArrayList;
@@ -137,7 +138,11 @@ class PreparedActivationTest {
                 ignoreRejection(() -> decider.decideRequest(new Submission("alice", command)));
                 ignoreRejection(() -> decider.decideRequest(new Submission("alice", createTagRequest())));
             }
-            decider.advanceTime(writer.getState().getLogTimeMs() + random.nextInt(4_000), 0);
+            new Decider(writer, writer.getState().getTerm() + 1, interlock, applied -> {})
+                    .startTerm(
+                            writer.getState().getLogTimeMs() + random.nextInt(4_000),
+                            0,
+                            new EntryContent.NewTerm(false, 0));
             return writer.getVersion();
         }
 
@@ -159,7 +164,7 @@ class PreparedActivationTest {
             String device = selectElement(getDefinition().switches()).id();
             String station = selectElement(getDefinition().stations()).id();
             List<Tag> tags = interlock.getState().getTags();
-            switch (random.nextInt(14)) {
+            switch (random.nextInt(15)) {
                 case 0, 1, 2, 3 -> decisions.add(interlock.requestPermit("bob", device, selectAction(device)));
                 case 4 -> decisions.add(interlock.requestAndDispatch(device, selectAction(device)));
                 case 5, 6 -> advanceRecentPermit();
@@ -179,6 +184,7 @@ class PreparedActivationTest {
                 case 11 ->
                     interlock.applyChange(new AdminAction.SuspendSensor(
                             selectElement(getDefinition().voltageSensors()).id(), 5));
+                case 12 -> interlock.startTerm(random.nextInt(500), random.nextInt(100));
                 default -> interlock.connectStations();
             }
         }
@@ -285,7 +291,6 @@ class PreparedActivationTest {
                 .mapToObj(point -> List.of(
                         topology.getStatus(point),
                         topology.getReading(point),
-                        topology.getOutstanding(point),
                         topology.isTagged(point),
                         topology.isReclosing(point),
                         topology.isOutOfService(point),
@@ -302,6 +307,7 @@ class PreparedActivationTest {
         List<Object> grid = List.of(
                 topology.getStatus(topology.getNodeKey(model.getNodes().size())),
                 topology.hasHeldSources(),
+                TestInterlock.listOutstanding(state),
                 topology.getRecentTrips().getLatestTripVersion(),
                 topology.getRecentTrips().getOldestDispatchVersion(Phase.DISPATCHED),
                 topology.getRecentTrips().getOldestDispatchVersion(Phase.OVERDUE),

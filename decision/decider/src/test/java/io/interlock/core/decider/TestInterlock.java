@@ -33,6 +33,7 @@ import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
@@ -190,9 +191,27 @@ public final class TestInterlock implements ArchiveLookup {
         for (int point = 0; point < state.getModel().getPoints().size(); point++) {
             assertThat(follower.getTopology().getReading(point))
                     .isEqualTo(state.getTopology().getReading(point));
-            assertThat(follower.getTopology().getOutstanding(point))
-                    .isEqualTo(state.getTopology().getOutstanding(point));
         }
+        assertThat(listOutstanding(follower)).isEqualTo(listOutstanding(state));
+    }
+
+    /** Lists the commands in the topology of {@code replica}. Each replica has its own origin for the ends of windows, so they count from the earliest. */
+    public static List<OutstandingCommand> listOutstanding(InterlockState replica) {
+        List<OutstandingCommand> commands = replica.getTopology().listOutstanding();
+        long originMs = commands.stream()
+                .filter(OutstandingCommand::isDispatched)
+                .mapToLong(OutstandingCommand::windowEndMs)
+                .min()
+                .orElse(0);
+        return commands.stream()
+                .map(each -> new OutstandingCommand(
+                        each.permitId(),
+                        each.holder(),
+                        each.command(),
+                        each.phase(),
+                        each.checkVersion(),
+                        each.windowEndMs() - (each.isDispatched() ? originMs : 0)))
+                .toList();
     }
 
     @Override

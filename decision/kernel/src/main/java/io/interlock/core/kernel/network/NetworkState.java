@@ -162,16 +162,6 @@ public class NetworkState {
         setOutstanding(device, commands);
     }
 
-    /** Moves the end of a permit's operating window. That only orders conflicts, so no index needs a change in the log. */
-    public final void setWindowEnd(int device, String permitId, long windowEndMs) {
-        List<OutstandingCommand> commands = new ArrayList<>(getOutstanding(device));
-        commands.replaceAll(permit -> permit.permitId().equals(permitId)
-                ? new OutstandingCommand(
-                        permitId, permit.holder(), permit.command(), permit.phase(), permit.checkVersion(), windowEndMs)
-                : permit);
-        pages.outstandingByDevice().put(device, commands);
-    }
-
     public final void removeOutstanding(int device, String permitId) {
         setOutstanding(device, listOtherCommands(device, permitId));
     }

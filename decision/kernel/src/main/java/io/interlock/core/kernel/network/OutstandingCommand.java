@@ -4,7 +4,7 @@ package io.interlock.core.kernel.network;
  * The command of an outstanding permit. Its device may have moved or not.
  *
  * @param checkVersion the network version of the permit's last check, which selects its {@link RetainedReadings}
- * @param windowEndMs the log time at which the operating window of a dispatched command ends
+ * @param windowEndMs when the operating window of a dispatched command ends, on a clock that serves only to compare permits
  */
 public record OutstandingCommand(
         String permitId, String holder, Command command, Phase phase, long checkVersion, long windowEndMs) {

@@ -1,7 +1,6 @@
 package io.interlock.core.state.table;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
@@ -12,20 +11,13 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.storage.PagedListMap;
-import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.log.PermitRecord;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,111 +26,45 @@ import org.jspecify.annotations.Nullable;
  * can no longer move the device. Until then it counts as dispatched.
  */
 public final class PermitTable {
-    private static final Quota.Limits LIMITS = new Quota.Limits("outstanding permits", 20_000, 32);
-    private static final int PERMIT_BYTES = 1_000;
-
     /** Openings may repeat on a device whose earlier commands are unresolved; this bounds them. */
     private static final int MAX_PERMITS_PER_DEVICE = 1_000;
 
-    private static final Comparator<TrackedPermit> ISSUE_ORDER =
-            Comparator.comparingLong(tracked -> tracked.getPermit().networkVersion());
-
     private final VersionedTopology grid;
     private final GridModel model;
-    private final TimedTable<TrackedPermit> permits;
-    private final Quota quota;
-
-    /** Each list is ordered by permit id. */
-    private final PagedListMap<TrackedPermit> permitsByDevice;
-    /** For each station, the device of each dispatched command. A stored list is never modified. */
-    private final PagedObjectArray<IntList> devicesInField;
+    private final PermitStore store;
 
     /** Empty between entries, so neither a copy nor a snapshot has it. */
     private final List<String> devicesOfEndedCommands = new ArrayList<>();
 
     PermitTable(VersionedTopology grid) {
-        this(
-                grid,
-                createTimedTable(grid.getModel()),
-                new Quota(LIMITS),
-                new PagedListMap<>(grid.getModel().getSwitchCount()),
-                new PagedObjectArray<>(grid.getModel().getStations().size()));
+        this(grid, new PermitStore(grid));
     }
 
-    private PermitTable(
-            VersionedTopology grid,
-            TimedTable<TrackedPermit> permits,
-            Quota quota,
-            PagedListMap<TrackedPermit> permitsByDevice,
-            PagedObjectArray<IntList> devicesInField) {
+    private PermitTable(VersionedTopology grid, PermitStore store) {
         this.grid = grid;
         this.model = grid.getModel();
-        this.permits = permits;
-        this.quota = quota;
-        this.permitsByDevice = permitsByDevice;
-        this.devicesInField = devicesInField;
-    }
-
-    private static TimedTable<TrackedPermit> createTimedTable(GridModel model) {
-        return new TimedTable<>(tracked -> tracked.getPermit().id(), tracked -> computeDueTimeMs(model, tracked));
-    }
-
-    private static long computeDueTimeMs(GridModel model, TrackedPermit tracked) {
-        Permit permit = tracked.getPermit();
-        if (permit.state() == PermitState.ISSUED) {
-            return permit.expiresAtLogTimeMs();
-        }
-        if (tracked.getCompletionTimeMs() != TimedTable.NEVER) {
-            return Math.min(
-                    tracked.getCompletionTimeMs(), tracked.unprotected() ? TimedTable.NEVER : tracked.getWindowEndMs());
-        }
-        long doubtTimeMs = permit.state() == PermitState.DISPATCHED ? tracked.getDoubtTimeMs() : TimedTable.NEVER;
-        boolean hasWindow = !tracked.isAtOldestLevel()
-                || (permit.state() == PermitState.IN_DOUBT
-                        && model.getSwitchKind(model.getPoints().requireIndex(permit.device()))
-                                .isLoadBreaking());
-        return hasWindow && !tracked.unprotected() ? Math.min(doubtTimeMs, tracked.getWindowEndMs()) : doubtTimeMs;
+        this.store = store;
     }
 
     PermitTable copy(VersionedTopology gridCopy) {
-        return new PermitTable(gridCopy, permits.copy(), quota.copy(), permitsByDevice.copy(), devicesInField.copy());
+        return new PermitTable(gridCopy, new PermitStore(store, gridCopy));
     }
 
-    /**
-     * Gives this table, which is the migration of {@code base}, the permits of {@code current}. Both have the previous model.
-     * It voids each ISSUED permit with an affected section that differs.
-     *
-     * @param devicesWithVoidedPermits those of {@code base}, which it replaces by those of {@code current}
-     */
+    /** As {@link PermitStore#migrateChanges}, and voids the permits that it omits. */
     void migrateChanges(
             PermitTable current,
             @Nullable PermitTable base,
             IntSet devicesWithVoidedPermits,
             ModelMigration migration,
             Transaction transaction) {
-        IntSet devices = new IntLinkedOpenHashSet(devicesWithVoidedPermits);
-        current.permitsByDevice.forEachDifference(base == null ? null : base.permitsByDevice, devices::add);
-        devicesWithVoidedPermits.clear();
-        List<TrackedPermit> voided = new ArrayList<>();
-        devices.forEach(device -> {
-            if (base != null) {
-                base.permitsByDevice
-                        .get(device)
-                        .forEach(tracked -> removePermit(tracked.getPermit().id()));
-            }
-        });
-        devices.forEach(device -> current.permitsByDevice.get(device).forEach(tracked -> {
-            SectionSet sections = migration.migrateSections(tracked.record().affectedSections(), transaction);
-            if (sections != null && migration.keepsAuthorization(device, transaction)) {
-                storePermit(tracked.withRecord(tracked.record().withAffectedSections(sections)));
-            } else {
-                voided.add(tracked);
-                devicesWithVoidedPermits.add(device);
-            }
-        }));
-        voided.sort(ISSUE_ORDER);
-        voided.forEach(tracked -> transaction.emitEvent(
-                tracked.getPermit().withState(PermitState.VOIDED, "A model update changed an affected section.")));
+        store.migrateChanges(
+                        current.store,
+                        base == null ? null : base.store,
+                        devicesWithVoidedPermits,
+                        migration,
+                        transaction)
+                .forEach(tracked -> transaction.emitEvent(tracked.getPermit()
+                        .withState(PermitState.VOIDED, "A model update changed an affected section.")));
     }
 
     /** Returns and forgets the devices whose command has ended after its permit, which emits no event. */
@@ -149,7 +75,7 @@ public final class PermitTable {
     }
 
     public int size() {
-        return permits.size();
+        return store.size();
     }
 
     /**
@@ -166,45 +92,27 @@ public final class PermitTable {
         boolean isOpening = command.action() == Action.OPEN
                 && model.getSwitchKind(command.device()).isLoadBreaking();
         if (!isOpening || !outstanding.isEmpty()) {
-            quota.requireCapacity(user);
+            store.requireCapacity(user);
         }
     }
 
     public @Nullable TrackedPermit findPermit(String permitId) {
-        return permits.findValue(permitId);
+        return store.findPermit(permitId);
     }
 
     /** Returns the permits, oldest first. */
     public List<TrackedPermit> getPermits() {
-        return permits.getValues().stream().sorted(ISSUE_ORDER).toList();
+        return store.getPermits();
     }
 
     /** Returns the permits that {@link TrackedPermit#isInField count as dispatched}, oldest first. */
     public List<TrackedPermit> getPermitsInField() {
-        List<TrackedPermit> inField = new ArrayList<>();
-        forEachDeviceInField(device -> inField.addAll(getPermitsInField(device)));
-        inField.sort(ISSUE_ORDER);
-        return inField;
-    }
-
-    private void forEachDeviceInField(IntConsumer action) {
-        devicesInField.forEachNonBlank(station -> {
-            IntList devices = getDevicesInField(station);
-            for (int index = 0; index < devices.size(); index++) {
-                if (index == 0 || devices.getInt(index) != devices.getInt(index - 1)) {
-                    action.accept(devices.getInt(index));
-                }
-            }
-        });
+        return store.getPermitsInField();
     }
 
     /** Returns the permits of {@code device} that {@link TrackedPermit#isInField count as dispatched}. */
     public List<TrackedPermit> getPermitsInField(int device) {
-        List<TrackedPermit> all = permitsByDevice.get(device);
-        if (all.size() <= 1) {
-            return all.isEmpty() || all.getFirst().isInField() ? all : List.of();
-        }
-        return all.stream().filter(TrackedPermit::isInField).toList();
+        return store.getPermitsInField(device);
     }
 
     /** Returns whether a permit of {@code station} is in the state DISPATCHED. */
@@ -217,11 +125,11 @@ public final class PermitTable {
     }
 
     public IntList getDevicesInField(int station) {
-        return requireNonNullElse(devicesInField.get(station), IntList.of());
+        return store.getDevicesInField(station);
     }
 
     public Command getCommand(Permit permit) {
-        return new Command(model.getPoints().requireIndex(permit.device()), permit.action(), permit.synchronize());
+        return store.getCommand(permit);
     }
 
     /** Applies a decision that issued, dispatched or voided a permit. */
@@ -371,11 +279,11 @@ public final class PermitTable {
     }
 
     boolean isTimerDue(long logTimeMs) {
-        return permits.isTimerDue(logTimeMs);
+        return store.isTimerDue(logTimeMs);
     }
 
     void fireTimers(Transaction transaction) {
-        permits.fireTimers(transaction.getLogTimeMs(), tracked -> {
+        store.fireTimers(transaction.getLogTimeMs(), tracked -> {
             PermitState state = tracked.getPermit().state();
             if (state == PermitState.ISSUED) {
                 changeState(tracked, PermitState.EXPIRED, "", transaction);
@@ -399,13 +307,7 @@ public final class PermitTable {
 
     /** Restarts the timers of dispatched commands. Must precede the timers of a term's first entry. */
     void restartTimers(long logTimeMs, long unprovenMs) {
-        forEachDeviceInField(device -> {
-            for (TrackedPermit tracked : getPermitsInField(device)) {
-                TrackedPermit restarted = tracked.restartTimer(logTimeMs, unprovenMs);
-                putPermit(device, restarted);
-                grid.getTopology().setWindowEnd(device, tracked.getPermit().id(), restarted.getWindowEndMs());
-            }
-        });
+        store.restartTimers(logTimeMs, unprovenMs);
     }
 
     /** Gives the permits of format level 1 an operating window, and lets them retain the readings that are known now. */
@@ -439,7 +341,7 @@ public final class PermitTable {
     /** As {@link #storePermit}, but leaves the topology and its cached proofs alone unless {@code tracked} is removed. */
     void replaceProgress(TrackedPermit tracked) {
         if (tracked.isInField()) {
-            putPermit(getCommand(tracked.getPermit()).device(), tracked);
+            store.replaceProgress(tracked);
         } else {
             storePermit(tracked);
         }
@@ -449,70 +351,12 @@ public final class PermitTable {
     void storePermit(TrackedPermit tracked) {
         Permit permit = tracked.getPermit();
         if (permit.state().isOutstanding() || tracked.isInField()) {
-            Command command = getCommand(permit);
-            updateUsage(command.device(), putPermit(command.device(), tracked), tracked);
-            grid.getTopology().putOutstanding(tracked.toOutstanding(command));
+            store.putPermit(tracked);
             return;
         }
-        TrackedPermit previous = removePermit(permit.id());
-        if (previous != null && !previous.getPermit().state().isOutstanding()) {
+        Permit previous = store.removePermit(permit.id());
+        if (previous != null && !previous.state().isOutstanding()) {
             devicesOfEndedCommands.add(permit.device());
         }
-    }
-
-    /** Returns the replaced value, or null. */
-    private @Nullable TrackedPermit putPermit(int device, TrackedPermit tracked) {
-        List<TrackedPermit> others =
-                listOtherPermits(device, tracked.getPermit().id());
-        others.add(tracked);
-        others.sort(Comparator.comparing(other -> other.getPermit().id()));
-        permitsByDevice.put(device, others);
-        return permits.putValue(tracked);
-    }
-
-    /** Returns the removed value, or null. */
-    private @Nullable TrackedPermit removePermit(String permitId) {
-        TrackedPermit previous = permits.removeValue(permitId);
-        if (previous != null) {
-            int device = getCommand(previous.getPermit()).device();
-            permitsByDevice.put(device, listOtherPermits(device, permitId));
-            updateUsage(device, previous, null);
-            grid.getTopology().removeOutstanding(device, permitId);
-        }
-        return previous;
-    }
-
-    private List<TrackedPermit> listOtherPermits(int device, String permitId) {
-        List<TrackedPermit> others = new ArrayList<>(permitsByDevice.get(device));
-        others.removeIf(other -> other.getPermit().id().equals(permitId));
-        return others;
-    }
-
-    /** Updates the quota and {@link #devicesInField} for the replacement of one permit of {@code device}. */
-    private void updateUsage(int device, @Nullable TrackedPermit previous, @Nullable TrackedPermit next) {
-        boolean wasInField = previous != null && previous.isInField();
-        if (wasInField != (next != null && next.isInField())) {
-            int station = model.getPointStation(device);
-            IntList devices = new IntArrayList(getDevicesInField(station));
-            if (wasInField) {
-                devices.rem(device);
-            } else {
-                devices.add(device);
-                // The order determines that of events, and a snapshot does not store the order of dispatch.
-                devices.sort(null);
-            }
-            devicesInField.set(station, devices.isEmpty() ? null : devices);
-        }
-        if (previous != null) {
-            quota.removeElement(previous.getPermit().holder(), estimateBytes(previous));
-        }
-        if (next != null) {
-            quota.addElement(next.getPermit().holder(), estimateBytes(next));
-        }
-    }
-
-    private static long estimateBytes(TrackedPermit tracked) {
-        return PERMIT_BYTES
-                + (long) Integer.BYTES * tracked.record().affectedSections().runs().length;
     }
 }

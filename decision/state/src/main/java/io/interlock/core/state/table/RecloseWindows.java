@@ -16,7 +16,11 @@ public final class RecloseWindows {
     private static final long END_RESOLUTION_MS = 100;
 
     private final VersionedTopology grid;
+
+    /** Each end lacks {@link #extensionMs}, so that a new term extends all windows in constant time. */
     private final TimedTable<Window> windows;
+
+    private long extensionMs;
 
     /** From {@code endLogTimeMs} on, a reclose of {@code breaker} would have been reported. */
     @SinceLevel(FORMAT_LEVEL)
@@ -35,7 +39,9 @@ public final class RecloseWindows {
     }
 
     RecloseWindows copy(VersionedTopology gridCopy) {
-        return new RecloseWindows(gridCopy, windows.copy());
+        RecloseWindows copy = new RecloseWindows(gridCopy, windows.copy());
+        copy.extensionMs = extensionMs;
+        return copy;
     }
 
     /** Returns the windows whose id names a breaker of {@code next}. It sets the flags of the new points only. */
@@ -58,7 +64,9 @@ public final class RecloseWindows {
     }
 
     List<Window> getWindows() {
-        return windows.getValues();
+        return windows.getValues().stream()
+                .map(window -> new Window(window.breaker(), window.endLogTimeMs() + extensionMs))
+                .toList();
     }
 
     /** Records the trip of {@code breaker} in {@code transaction}. A breaker without {@code autoRecloseMs} gets no window. */
@@ -73,23 +81,22 @@ public final class RecloseWindows {
 
     /** Keeps {@code unprovenMs} of log time from counting as real time. Must precede the timers of a term's first entry. */
     void extendWindows(long unprovenMs) {
-        getWindows()
-                .forEach(window -> windows.putValue(new Window(window.breaker(), window.endLogTimeMs() + unprovenMs)));
+        extensionMs += unprovenMs;
     }
 
     boolean isTimerDue(long logTimeMs) {
-        return windows.isTimerDue(logTimeMs);
+        return windows.isTimerDue(logTimeMs - extensionMs);
     }
 
     void fireTimers(Transaction transaction) {
-        windows.fireTimers(transaction.getLogTimeMs(), window -> {
+        windows.fireTimers(transaction.getLogTimeMs() - extensionMs, window -> {
             windows.removeValue(window.breaker());
             grid.getTopology().setReclosing(grid.getModel().getPoints().requireIndex(window.breaker()), false);
         });
     }
 
     private void storeWindow(int breaker, long endLogTimeMs) {
-        windows.putValue(new Window(grid.getModel().getPoints().getId(breaker), endLogTimeMs));
+        windows.putValue(new Window(grid.getModel().getPoints().getId(breaker), endLogTimeMs - extensionMs));
         grid.getTopology().setReclosing(breaker, true);
     }
 }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -87,6 +88,19 @@ public final class TimedTable<T> {
 
     public boolean isTimerDue(long logTimeMs) {
         return !timers.isEmpty() && timers.first().dueMs() <= logTimeMs;
+    }
+
+    /** Returns whether {@code isConfirmed} holds for a value whose timer is due. */
+    boolean isTimerDue(long logTimeMs, Predicate<T> isConfirmed) {
+        if (!isTimerDue(logTimeMs)) {
+            return false;
+        }
+        for (Timer timer : timers) {
+            if (timer.dueMs() > logTimeMs || isConfirmed.test(requireNonNull(findValue(timer.id())))) {
+                return timer.dueMs() <= logTimeMs;
+            }
+        }
+        return false;
     }
 
     /** Passes each due value to {@code handler}, which must remove it or replace it with one that is due later. */

@@ -154,7 +154,8 @@ public record TrackedPermit(
         return checkVersion == 0;
     }
 
-    OutstandingCommand toOutstanding(Command command) {
+    /** Without the {@code unprovenMs} of all restarts so far, the end of a window is the same in every term. */
+    OutstandingCommand toOutstanding(Command command, long unprovenMs) {
         Permit permit = getPermit();
         boolean isInField = isInField();
         Phase dispatchedPhase = unprotected ? Phase.OVERDUE : Phase.DISPATCHED;
@@ -164,7 +165,7 @@ public record TrackedPermit(
                 command,
                 isInField ? dispatchedPhase : Phase.ISSUED,
                 isAtOldestLevel() ? OutstandingCommand.NO_RETENTION : checkVersion,
-                isInField ? getWindowEndMs() : 0);
+                isInField ? getWindowEndMs() - unprovenMs : 0);
     }
 
     private long addInterval(long realTimeMs) {
