@@ -6,7 +6,7 @@
   It also searched anew for the supply of each terminal. With a started order, 5.6 s of the log of `POSITION_CHANGES` took 20.6 s to apply.
 - **Fix:** `SupplySearch` remembers its results, so all trips of an entry together visit each node at most twice. It uses bit sets, and prefers edges that lead to a source.
 - **Cost:** A rejection that could name several restricted switches may name another one. A trip among stale stations still searches the grid once for its entry.
-- **Test:** `CircuitSearchTest.visitsEachNodeAtMostTwiceForAllTripsOfAnEntry` counts over 120,000 visits without the fix, and at most 2,402 with it.
+- **Test:** `TripSearchTest.visitsEachNodeAtMostTwiceForAllTripsOfAnEntry` counts over 120,000 visits without the fix, and at most 2,402 with it.
   Once, the old and the new search were compared on 370,000 recorded trips, and returned the same switches.
 - **Rerun:** In a cold replay, the eight entries took 5 to 66 ms instead of 35 to 305. In the storm of trips, the search now about doubles the time to apply an entry.
   The fault check itself has no valid rerun: one run was stopped at our limit of 470 s. In a run of three `PAUSE_GATEWAYS` faults, the cores waited 885 s for the host, and it failed

@@ -11,6 +11,7 @@
 - **Test:** `OrderCircuitTest.stopsAtAnInfeedTripBesideTieLinesWithoutADeadReading` and `continuesUntilBothParallelInfeedsHaveTripped`
   failed without the fix, and pass with it.
 - **Rerun:** On a real cluster, the order stopped with an early sensor, a late one and none, in one run.
-- **Open:** A region with five or more sources that are all dead still needs a dead sensor at the trip.
-  `stopsAtAnInfeedTripBesideFiveTieLinesWhoseSensorReportsLate` is expected to fail. Without the limit, the trip of any generator would stop
-  the orders of the whole grid. A second search when a sensor turns dead was not tried.
+- **Five or more dead sources** still needed a dead sensor at the trip. From format level 5, a sensor that turns dead repeats the search for the trips of the last 15 s
+  beside it. `stopsAtAnInfeedTripBesideFiveTieLinesWhoseSensorReportsLate` was an expected failure, and passes.
+- **What cannot be fixed:** Until a sensor reports, or without one, the readings equal those after the trip of one generator among many. Stopping
+  on them would stop the orders of the whole grid at each such trip.

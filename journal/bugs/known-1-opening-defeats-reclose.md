@@ -28,6 +28,7 @@ A refusal would keep an operator from opening a breaker beside a stuck, loaded d
 
 The reference also permits the opening of a disconnector in series with a tripped breaker, which a later reclose can load. The specification
 puts auto-reclose outside the service, and the README states that limit. Twelve earlier trials had no accident.
+[Anticipating a reclose](../reclosing.md) has since closed that gap for breakers with `autoRecloseMs`.
 
 **Tests.** `OpeningTest.keepsTheBypassThatATrippedBreakerMayRestore`, which includes a snapshot, a new term and a model update. The random
 scenarios of `EvaluatorPropertyTest` now have trips.

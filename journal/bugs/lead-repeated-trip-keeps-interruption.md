@@ -6,8 +6,9 @@
 - **Fix:** At format level 4, a repeated trip replaces the interruption if the breaker's previous movement was archived. The rate limit
   of the archive thus bounds the events.
 - **Cost:** Up to one order event per archived movement.
-- **Open:** Beyond that rate limit (a burst of 30 movements, then one per 10 s), a repeated trip still keeps the interruption, so an old
-  `resume` is accepted. `OrderRepeatedTripTest.rejectsAResumptionThatHasNotSeenATripBeyondTheRateLimit` is expected to fail (`chatter-resume`).
+- **Beyond that rate limit** (a burst of 30 movements, then one per 10 s), an old `resume` was still accepted (`chatter-resume`). From format level 5, every trip
+  renews the interruption's time, and a change of only that time emits no event.
+  `OrderRepeatedTripTest.rejectsAResumptionThatHasNotSeenATripBeyondTheRateLimit` was an expected failure, and passes.
 - **Test:** `OrderRepeatedTripTest.rejectsAResumptionThatHasNotSeenTheRepeatedTrip` failed without the fix, for the step's own breaker and
   an upstream one.
 - **Rerun:** On a real cluster, in one run with an upstream breaker, the old `resume` got status 409.

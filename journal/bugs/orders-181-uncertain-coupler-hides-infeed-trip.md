@@ -11,7 +11,7 @@
 - **Test:** The three cases of `OrderCircuitTest.stopsAtAnInfeedTripBehindACouplerOfBadQuality` failed without the fix, and pass with it.
   `continuesAfterTheTripOfAFeederBesideACouplerOfBadQuality` passes with and without it.
 - **Rerun:** On a real cluster, the order continued without the fix and stopped with it, in one run each.
-- **Open:** A tie line behind the uncertain switch still needs a dead sensor at the trip. This is a remainder of field-151.
-  `stopsAtAnInfeedTripBehindACouplerOfBadQualityIfTheSensorReportsLate` is expected to fail.
+- **A tie line behind the uncertain switch** still needed a dead sensor at the trip, until the second fix of [field-151](field-151-late-sensor-hides-infeed-trip.md).
+  `stopsAtAnInfeedTripBehindACouplerOfBadQualityIfTheSensorReportsLate` was an expected failure, and passes.
 - **Failed attempt:** Applying the limit of four sources behind uncertain switches too stopped that order. But its search for a separated
-  source exceeded the limit of `CircuitSearchTest.visitsEachNodeAtMostTwiceForAllTripsOfAnEntry` (2,800 visits against 2,402).
+  source exceeded the limit of `TripSearchTest.visitsEachNodeAtMostTwiceForAllTripsOfAnEntry` (2,800 visits against 2,402).

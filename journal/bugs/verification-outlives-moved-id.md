@@ -8,8 +8,8 @@
   A relayed command that still awaits such a switch no longer verifies it; no test covers that.
 - **Cost:** Renaming the line, transformer, load or source of a bay counts as a move. With `requireVerified`, the bay's switches then
   refuse every command, even an opening, until they are verified anew.
-- **Open:** The id of an empty bay's breaker does not count as moved if it passes to another breaker of the same busbar, since that looks
-  like the connection of the bay. It stays verified, as the rerun showed, and only the other id of a swap loses its verification.
-  `CommissioningTest.endsTheVerificationOfAnEmptyBayWhoseIdPassesToAnotherBreaker` is expected to fail (`empty-bay-id`).
+- **An empty bay's id** stayed verified if it passed to another breaker of the same busbar, since that looks like the connection of the bay (`empty-bay-id`).
+  From format level 5, an empty bay that gains equipment loses its verifications in both cases, and counts as moved if that equipment existed before.
+  `CommissioningTest.endsTheVerificationOfAnEmptyBayWhoseIdPassesToAnotherBreaker` was an expected failure, and passes.
 - **Test:** `CommissioningTest.endsTheVerificationsOfPointsThatAModelUpdateMoves` failed at level 4 without the fix, and passes with it.
 - **Rerun:** The id of the breaker that had a source behind it was refused with `ADDRESS_UNVERIFIED`, and an unchanged breaker stayed verified, in one run.

@@ -1,0 +1,31 @@
+# Closes onto a withdrawn circuit
+
+**Problem.** A withdrawal ("conductor down") stopped orders and plans, but no single command ([new-21](bugs/new-21-close-onto-withdrawn-circuit.md)).
+
+**Design.** `ReleaseCheck` extends the verdict in `SafetyChecker`, through which every permit, dispatch and proxied command passes. It uses the search
+that already related switches to circuits for orders, so the three agree on what a circuit is.
+
+- The rule has no formula in the kernel. A circuit's ends depend on normal positions and on the number of breakers at a node, which the logic cannot express.
+  It can only add a refusal, so it needs no proof.
+- The search is monotone in the closed switches. So after a finding, four more searches with the uncertain switches all open or all closed give its
+  certainty, and whether an override is possible.
+- The rule's search runs only while a withdrawal exists. The search for the note on unreleased trips runs for every permitted close, so it takes unknown switches as open.
+- Plans check releases themselves, since no override lets them pass. `plan clear` therefore first called such a close permitted; it now reports the refusal.
+
+**Keeping the search local.** It first decides which terminal lacks a supply, with growing limits on both sides, and then visits only that side. A search for
+dead tie lines gives up after 16 sources without a dead sensor. `CircuitSearchTest` bounds the visits.
+
+3,000 random closes of open switches in generated grids, measured once with a scratch program on a busy core. In the storms, the closes are those of the tripped breakers
+and of a quarter of the other open switches, and every 50th tripped breaker is withdrawn.
+
+| Stations | State | Rule: visited nodes, p50 | p99 | max | CPU µs, p99 | Note: visited nodes, p99 | max |
+| --: | --- | --: | --: | --: | --: | --: | --: |
+| 420 | normal | 61 | 105 | 113 | 106 | 105 | 113 |
+| 4,200 | normal | 63 | 109 | 129 | 40 | 109 | 129 |
+| 420 | storm, 20% silent | 60 | 630 | 13,122 | 140 | 449 | 806 |
+| 4,200 | storm, 20% silent | 64 | 683 | 69,355 | 87 | 351 | 1,395 |
+| 420 | storm, 50% silent | 68 | 12,016 | 35,553 | 2,138 | 779 | 1,499 |
+| 4,200 | storm, 50% silent | 66 | 1,049 | 200,338 | 130 | 990 | 2,803 |
+
+**Open.** The maxima grow with the grid, up to 40 ms, probably because a close beside silent stations may energize all that lies behind them. These visits do not count as steps,
+so the state thread does not hand such a request to a worker. With few withdrawals, a search from their side would be shorter; it was not built.
