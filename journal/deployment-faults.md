@@ -14,6 +14,8 @@ The figures after each fix are from one run of the same scripts, on three shared
 | new-14: 1,024 descriptors | Fixed limits of 4,096 connections and handshakes, and of 512 files for each store | `DescriptorBudget` | the replica exited | it kept running |
 | new-15: health checks in the log | Every failed handshake was a warning | None without a byte, and one in 10 minutes for each address | one for each probe | 0 |
 
+The Java client uses Vert.x's asynchronous resolver, so one name never delayed another. After a failed attempt it now alternates between the name and its last address.
+
 ## Rejected
 
 - The JDK's `networkaddress.cache.stale.ttl`: the thread that refreshes an entry still blocks, and a pool of such threads still fills.
@@ -21,6 +23,12 @@ The figures after each fix are from one run of the same scripts, on three shared
 - Smaller archive requests with a doubling timeout: one entry can hold a whole model, and would still be sent several times.
 
 The first test of HTTP/1.0 passed without the fix, because it used plain HTTP. Only the run behind a real nginx showed the 501.
+
+## Silent connections and mount points
+
+One run opened each port and sent nothing. Without TLS, the HTTPS port closed after 10 s, the mutual TLS ports after 30 s, and the gateway's metrics after 35 s.
+After a valid handshake, a silent gateway was closed after 2 s by a gateway and 5 s by a replica, and a silent replica after 15 s (`leaderTimeoutMs` 500). Two were still
+open after 70 s, as designed: an HTTPS client, whose limit is 300 s, and a station that is not in the model. The cluster stayed healthy, with one data directory on a mount point.
 
 ## Compressed models
 
@@ -33,6 +41,6 @@ both followers were still behind; their recovery was not timed. A body that expa
 
 ## Open
 
-- The Java client uses Vert.x's asynchronous resolver. One name never delays another, but it keeps no last address.
+- The Java client's fallback is tested with an injected failure only. Vert.x caches a resolved origin, which hid a real failure from the first test.
 - A gateway that restarts during a DNS outage has no last addresses. RTUs that must survive that need IP addresses.
 - Two names of one RTU are taken for two sockets if a lookup takes over 3 s at start.

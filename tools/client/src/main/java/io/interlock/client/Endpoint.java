@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.SocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,11 @@ final class Endpoint {
     private final URI url;
     private final DeadlineClock clock;
     private @Nullable HttpConnection connection;
+
+    /** The IP address of the last connection. After each failed attempt, the next alternates between it and the name. */
+    private @Nullable String lastAddress;
+
+    private boolean usesLastAddress;
     private int silentCheckCount;
     private int pendingCopyCount;
     private boolean isLeader;
@@ -121,8 +127,20 @@ final class Endpoint {
     }
 
     private Future<HttpClientRequest> openStream(RequestOptions options) {
-        return httpClient.request(options).map(request -> {
-            connection = request.connection();
+        boolean dialsLastAddress = usesLastAddress;
+        if (dialsLastAddress) {
+            options.setServer(SocketAddress.inetSocketAddress(options.getPort(), lastAddress));
+        }
+        Future<HttpClientRequest> opened = httpClient.request(options).andThen(result -> {
+            if (result.failed()) {
+                usesLastAddress = !dialsLastAddress && lastAddress != null && !lastAddress.equals(url.getHost());
+            }
+        });
+        return opened.map(request -> {
+            if (!request.connection().equals(connection)) {
+                connection = request.connection();
+                lastAddress = connection.remoteAddress().hostAddress();
+            }
             // The response's future fails with the same error. Without a handler, Vert.x would also log it.
             return request.exceptionHandler(error -> {});
         });
