@@ -44,3 +44,5 @@ missing store instead would have let an audit pass after its deletion. `restore`
 ## Tests
 
 All six cases of `ForeignIncarnationTest` failed before the change. `ClusterIdFileTest` and `StorageFailureTest` cover the rest.
+In one run on real processes, a cluster of 4.0.0 answered the survey, two replicas were upgraded, one with a new `clusterId`, and the mixed cluster recovered
+from a power cut with one empty disk.

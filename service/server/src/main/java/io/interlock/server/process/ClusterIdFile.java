@@ -32,7 +32,7 @@ public final class ClusterIdFile {
     private static void requireId(ReplicaConfiguration replica, long storedId) {
         if (!Objects.equals(replica.clusterId(), storedId)) {
             throw new InvalidInputException(
-                    "%s holds the data of cluster %d, but clusterId is %s. Move its content away, so that %s copies the data of its peers"
+                    "%s holds the data of cluster %d, but clusterId is %s. Correct clusterId or, if the data is foreign, move it away so that %s copies that of its peers"
                             .formatted(
                                     replica.dataDirectory(),
                                     storedId,
