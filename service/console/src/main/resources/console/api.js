@@ -264,7 +264,10 @@ async function sendLoggedRequest(method, path, body, requestId, isRetry) {
   submissionsByRequestId.set(requestId, submission);
   let isResolved = true;
   try {
-    return await callApi(method, path, request.body, { createHeaders, isNewLoggedRequest: !isRetry && !body.requestId });
+    return await callApi(method, path, request.body, {
+      createHeaders,
+      isNewLoggedRequest: !isRetry && !body.requestId,
+    });
   } catch (error) {
     // Status 401 says nothing about an earlier attempt.
     isResolved = !isOutcomeUnknown(error) && error.status !== 401;
