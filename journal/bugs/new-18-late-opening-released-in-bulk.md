@@ -7,4 +7,4 @@
   so old clients cannot release it in bulk either.
 - **Rejected:** A new cause instead of TRIPPED. The opening may really be a trip, and old clients would not treat it as one.
 - **Open:** If it is the only trip, an old client's bulk release is the same request as a release by name.
-- **Test:** `OpeningInDoubtTest`, which needs the new field and so cannot run on 4.0.0. On a real cluster, the earlier scripts for trips during a command in doubt still held.
+- **Test:** `OpeningInDoubtTest`, which needs the new field and so cannot run on 4.0.0. `ConsoleTest` has the 15 s of silence on a real cluster.

@@ -5,4 +5,4 @@
 - **Cause:** Only orders and plans read withdrawals. Also, any commanded movement ended one, even an opening.
 - **Fix:** The overridable rule `WITHDRAWN_CIRCUIT`, and a note for a close onto an unreleased trip. Only a commanded close or a release ends a withdrawal.
   [Closes onto a withdrawn circuit](../withdrawn-circuits.md) has the design and its cost.
-- **Test:** `WithdrawnCircuitTest`, which needs the new code and so cannot run on 4.0.0. It was not rerun on a real cluster.
+- **Test:** `WithdrawnCircuitTest`, which needs the new code and so cannot run on 4.0.0. `ConsoleTest` withdraws a release, and is refused, on a real cluster.

@@ -5,4 +5,4 @@
 - **Cause:** Authority was checked only at the use.
 - **Fix:** From format level 5, the update of a user voids such overrides. An order keeps its stored state;
   `GET /v1/orders?awaiting=APPROVAL` lists it, and the console's order list polls that every 5 s.
-- **Test:** `OverrideTest.endsWhenASignerLosesAuthority` failed before. No test covers the list of such orders.
+- **Test:** `OverrideTest.endsWhenASignerLosesAuthority` failed before. `ConsoleTest.listsAnOrderAsAwaitingApprovalOnceItsApproverHasLostAuthority` covers the list.

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
 import io.interlock.client.SwitchingOrders;
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.User;
 import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.model.Action;
 import java.util.List;
@@ -174,6 +176,25 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
     }
 
     @Test
+    void listsAnOrderAsAwaitingApprovalOnceItsApproverHasLostAuthority() {
+        String id = createOrder(true, BREAKER);
+        User approver = cluster.openSession("operator6").getUser().join();
+        getOrders(approver.name()).approveOrder(id).join();
+        String row = "tr[data-key='" + id + "'] ";
+        browser.openPage("orders");
+        browser.waitForElement(row + "[data-value=READY]");
+
+        applyChange(new AdminAction.UpdateUser(new User(approver.name(), approver.roles(), false, List.of(), false)));
+        try {
+            browser.waitForElement(row + "[data-value=AWAITING_APPROVAL]");
+            browser.openPage("orders?show=awaiting+approval");
+            browser.waitForElement(row);
+        } finally {
+            applyChange(new AdminAction.UpdateUser(approver));
+        }
+    }
+
+    @Test
     void marksAPlanAfterTheWithdrawalOfARelease() {
         browser.openPage("plans?goal=ISOLATE_AND_EARTH&equipment=LINE&id=L4");
         waitUntil(
@@ -185,13 +206,11 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
                 count -> count == 0);
 
         // The switch is closed, so the request changes nothing else that could mark the plan.
-        cluster.openSession("operator2")
-                .getSupervision()
-                .releaseSwitches(
-                        new Request.ReleaseSwitches(null, List.of(SECOND_BREAKER), true, null, "Conductor down"))
-                .join();
+        submitRelease(/* withdraws= */ true);
 
         browser.waitForElement(".study-warning [data-value=OUTDATED]");
+        // The withdrawal would refuse the closes of other cases.
+        submitRelease(/* withdraws= */ false);
     }
 
     @Test
@@ -291,6 +310,13 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
         orders.listOrders().join().stream()
                 .filter(order -> order.state().isActive() && order.title().equals(title))
                 .forEach(order -> orders.cancelOrder(order.id()).join());
+    }
+
+    private void submitRelease(boolean withdraws) {
+        cluster.openSession("operator2")
+                .getSupervision()
+                .releaseSwitches(new Request.ReleaseSwitches(null, List.of(SECOND_BREAKER), withdraws, null, "Patrol"))
+                .join();
     }
 
     private SwitchingOrders getOrders(String user) {

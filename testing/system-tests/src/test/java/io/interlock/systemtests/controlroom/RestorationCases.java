@@ -1,6 +1,16 @@
 package io.interlock.systemtests.controlroom;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.client.Session;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.Request;
+import io.interlock.core.model.Action;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -82,6 +92,44 @@ abstract class RestorationCases extends AbstractConsoleCases {
         browser.clickButton("Acknowledge…");
         browser.clickButton("Acknowledge");
         browser.waitForText("main h2", "none");
+    }
+
+    @Test
+    void showsALateOpeningAsInDoubtAndRefusesItsCloseAfterAWithdrawal() throws InterruptedException {
+        String breaker = "S11.33.F1.Q0";
+        String row = "tr:has(a[href*='" + breaker + "']) ";
+        Session session = cluster.openSession("operator2");
+        cluster.updateField("/stations/S11", "{'silent': true}");
+        try {
+            browser.waitForElement("[data-id=S11][data-state=SILENT]");
+            Decision opening = submitCommand(session, breaker, Action.OPEN);
+            assertThat(session.awaitFieldResult(opening.permitId()).join().state())
+                    .isEqualTo(PermitState.IN_DOUBT);
+            // A report within the operating window would be attributed to the command.
+            Thread.sleep(15_000);
+        } finally {
+            cluster.updateField("/stations/S11", "{'silent': false}");
+        }
+
+        browser.openPage("plans?tab=Releases");
+        browser.waitForText(row, "the command of operator2 to open it");
+        browser.clickElement(row + "button:last-child");
+        browser.typeText("[name=justification]", "Conductor down" + Keys.ENTER);
+        browser.waitForText(row, "Conductor down");
+        Reason reason = submitCommand(session, breaker, Action.CLOSE).reasons().getFirst();
+        assertThat(reason.code()).isEqualTo(ReasonCode.WITHDRAWN_CIRCUIT);
+        assertThat(reason.message()).contains("operator1", "Conductor down");
+
+        browser.clickElement(row + "button");
+        browser.typeText("[name=justification]", "Repaired" + Keys.ENTER);
+        browser.waitForText(row, "Withdraw…");
+        moveDevice(session, breaker, Action.CLOSE);
+    }
+
+    private static Decision submitCommand(Session session, String device, Action action) {
+        return session.submitCommand(
+                        new Request.Command(UUID.randomUUID().toString(), device, action, false, null, true))
+                .join();
     }
 
     private void signClearing() {
