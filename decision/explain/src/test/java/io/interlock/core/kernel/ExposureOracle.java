@@ -71,6 +71,12 @@ final class ExposureOracle {
                         ? isFarSide(world, open, exposure, side)
                         : !hasFeature(world, open, side, exposure.lacking()))
                 && ((exposure.lacking() & Feature.UNHELD_LOAD) == 0 || hasHoldWithInseparableLoads(world, open, side))
+                && (exposure.extent() != Exposure.Extent.CERTAINLY_LACKING
+                        || !hasFeature(
+                                world,
+                                open.withMode(Mode.UNCOMMANDED_ACTIVE),
+                                listComponent(world, open.withMode(Mode.UNCOMMANDED_ACTIVE), side.getInt(0)),
+                                exposure.lacking()))
                 && hasPermit(world, exposure.extent(), side);
     }
 
@@ -100,7 +106,7 @@ final class ExposureOracle {
         Frame bay = after.withView(View.WITHOUT_BREAKERS).withPosition(command.device(), true);
         return hasTerminal(side)
                 || switch (extent) {
-                    case TERMINAL, BOTH_LACKING, BOTH_SIDES -> false;
+                    case TERMINAL, CERTAINLY_LACKING, BOTH_LACKING, BOTH_SIDES -> false;
                     case TRAVELING ->
                         streamDisconnectorTerminals(side, Status.IN_TRAVEL)
                                 .mapToObj(node -> listComponent(world, after, node))

@@ -51,10 +51,13 @@ class ExposureRowsTest {
 
     @Test
     void coversEveryConflictAndNeedsEveryExposure() {
-        List<Exposure> soleExposures = streamSeeds()
-                .boxed()
-                .<Set<Exposure>>mapMulti((seed, results) ->
-                        forEachPair(seed, pair -> pair.checkConflicts().forEach(results)))
+        List<Exposure> soleExposures = Stream.concat(
+                        streamSeeds()
+                                .boxed()
+                                .<Set<Exposure>>mapMulti((seed, results) -> forEachPair(
+                                        seed, pair -> pair.checkConflicts().forEach(results))),
+                        Stream.of(true, false)
+                                .flatMap(isOpening -> createEarthedPair(isOpening).checkConflicts().stream()))
                 .filter(exposures -> exposures.size() == 1)
                 .flatMap(Set::stream)
                 .distinct()
@@ -186,7 +189,8 @@ class ExposureRowsTest {
                 Category category = obligation.category();
                 if (command.isClose() || isCountedByOracle(category.rule())) {
                     Set<Exposure> exposures = exposuresByConflict.computeIfAbsent(
-                            command.isClose() ? category : category.rule(), unused -> new HashSet<>());
+                            command.isClose() ? category : List.of(category.rule(), category.isRetained()),
+                            unused -> new HashSet<>());
                     (command.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category))
                             .stream().filter(createOracle()::isExposed).forEach(exposures::add);
                 }
@@ -278,6 +282,35 @@ class ExposureRowsTest {
         return LongStream.iterate(groups, mask -> mask != 0, mask -> mask & (mask - 1))
                 .map(Long::lowestOneBit)
                 .filter(group -> ExposureTable.getExposure(group) != null);
+    }
+
+    /**
+     * Opening C takes the certain voltage from an unknown earth, which keeps a possible source.
+     *
+     * <pre>
+     * load D -- P (open) -- earth E (unknown) -+- C -- source G1
+     *                                          +- U (unknown) -- source G2
+     * </pre>
+     */
+    private static Pair createEarthedPair(boolean isOpening) {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addLoad("D", "near")
+                .addDisconnector("P", "near", "far", Position.OPEN)
+                .addEarthingSwitch("E", "far", Position.OPEN)
+                .addDisconnector("U", "far", "second", Position.OPEN)
+                .addSource("G1", "first")
+                .addSource("G2", "second");
+        if (isOpening) {
+            builder.addLoadBreakSwitch("C", "far", "first", Position.CLOSED);
+        } else {
+            builder.addDisconnector("C", "far", "first", Position.CLOSED);
+        }
+        TestCommand permit = TestCommand.closeDevice("P");
+        Scenario scenario = new Scenario(builder.buildDefinition())
+                .setReading("E", Reading.BAD_QUALITY)
+                .setReading("U", Reading.BAD_QUALITY)
+                .addPermit(permit, Phase.DISPATCHED);
+        return new Pair(scenario, permit, TestCommand.openDevice("C"), 0);
     }
 
     private static LongStream streamSeeds() {

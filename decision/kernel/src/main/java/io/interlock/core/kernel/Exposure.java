@@ -45,6 +45,8 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
     enum Extent {
         /** It has a terminal of the permit. */
         TERMINAL(NONE),
+        /** It has a terminal of the permit, and lacks the features even with every unknown point closed or live. */
+        CERTAINLY_LACKING(NONE),
         /** It has a terminal of the permit, and the other side lacks the features too. */
         BOTH_LACKING(NONE),
         /** Each side has a terminal of the permit. If no features are lacking, each also has a supplied one. */
@@ -78,7 +80,8 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
     /** Returns what this says about the two sides alone, if {@code near} lacks the features. An earthing switch has no {@code far} terminal. */
     Formula defineSides(Frame open, int near, int far, GridModel model) {
         Frame frame = open.withView(view);
-        Formula lacks = lacking == NONE ? Formula.of(true) : not(frame.reaches(near, lacking));
+        Frame lackingFrame = extent == Extent.CERTAINLY_LACKING ? frame.withMode(Mode.UNCOMMANDED_ACTIVE) : frame;
+        Formula lacks = lacking == NONE ? Formula.of(true) : not(lackingFrame.reaches(near, lacking));
         Formula nearSide = isZone() ? HoldRule.reachesIsolatedHold(frame, frame, near, RuleScope.of(model)) : lacks;
         Formula farSide =
                 supplied == NONE ? frame.withMode(Mode.POSSIBLE).connects(near, far) : frame.reaches(far, supplied);
@@ -113,10 +116,12 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
                         new Exposure(CONDUCTING, SOURCE | LOAD | BRANCH, BRANCH));
             // A close that joins the disconnector to a permit's side without a source or load needs no row of its own.
             // Either that side has no live sensor, and so lacks voltage; or the disconnector is closed on a source.
+            // Nor does one that joins two dead sides: with the permit executed, one of them supplies the other, which
+            // has the disconnector.
             case DISCONNECTOR_IN_TRAVEL ->
                 category.isAdjacent()
                         ? List.of(
-                                new Exposure(CONDUCTING, knownVoltage, VOLTAGE | UNKNOWN_DISCONNECTOR, Extent.BAY),
+                                new Exposure(CONDUCTING, knownVoltage, VOLTAGE, Extent.BAY),
                                 new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.BAY),
                                 new Exposure(CONDUCTING, knownVoltage | LOAD, INFEED, Extent.BAY),
                                 new Exposure(WITHOUT_BREAKERS, NONE, UNKNOWN_DISCONNECTOR))
@@ -146,9 +151,11 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                 category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);
-            case ENERGIZE_EARTHED -> listForEarthedSide(CONDUCTING, VOLTAGE);
+            case ENERGIZE_EARTHED -> listForEarthedSide(CONDUCTING, VOLTAGE, category.isRetained());
             case EARTH_NOT_ISOLATED ->
-                category.kind() == SwitchKind.EARTHING_SWITCH ? List.of() : listForEarthedSide(ISOLATION, INFEED);
+                category.kind() == SwitchKind.EARTHING_SWITCH
+                        ? List.of()
+                        : listForEarthedSide(ISOLATION, INFEED, category.isRetained());
             case DISCONNECTOR_IN_TRAVEL -> {
                 if (category.phase() == Phase.ISSUED) {
                     yield category.isAdjacent() ? List.of(bypass) : List.of(bypass, load);
@@ -167,13 +174,19 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
 
     /**
      * Returns the ways in which an earthed side becomes separate from a side with {@code infeed}, or stops being evidently
-     * live. It then lacks a source, or else a live sensor.
+     * live. It then lacks a live sensor, or else every possible source. Retained readings can exclude a source that the current
+     * ones, on which regions are searched, leave possible.
      */
-    private static List<Exposure> listForEarthedSide(View view, int infeed) {
-        return List.of(
-                new Exposure(view, SOURCE, infeed),
-                new Exposure(view, LIVE_SENSOR, LIVE_SENSOR),
-                new Exposure(view, LIVE_SENSOR, infeed, Extent.BOTH_SIDES));
+    private static List<Exposure> listForEarthedSide(View view, int infeed, boolean isRetained) {
+        Exposure sensor = new Exposure(view, LIVE_SENSOR, LIVE_SENSOR);
+        Exposure loop = new Exposure(view, LIVE_SENSOR, infeed, Extent.BOTH_SIDES);
+        return isRetained
+                ? List.of(new Exposure(view, SOURCE, infeed), sensor, loop)
+                : List.of(
+                        new Exposure(view, SOURCE, infeed, Extent.CERTAINLY_LACKING),
+                        new Exposure(view, VOLTAGE, VOLTAGE),
+                        sensor,
+                        loop);
     }
 
     /** Regions are searched with sensors as they read, so a sensor that {@code category} ignores must not bound one. */

@@ -2,30 +2,17 @@ package io.interlock.benchmarks.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Fails if a change makes the checks of a recorded run do more work, or permit fewer commands. It measures no time. */
+/** Fails if a change makes the checks of a recorded run do more work, leave one undecided, or permit fewer commands. It measures no time. */
 class WorkGateTest {
     static List<Path> listTraceFiles() throws IOException {
         return ReplayBenchmark.listTraceFiles(Path.of("traces"));
-    }
-
-    /** {@link #staysWithinCommittedFigures} ties these figures to the replays. */
-    @Test
-    void leavesRequestsUndecided() throws IOException {
-        List<WorkFigures> figures = listTraceFiles().stream()
-                .map(file -> Json.read(WorkFigures.getFile(file), WorkFigures.class))
-                .toList();
-
-        KnownBugs.expectFailure(
-                "known bug 14", () -> assertThat(figures).allMatch(trace -> trace.undecidedCount() == 0));
     }
 
     @ParameterizedTest
@@ -38,7 +25,7 @@ class WorkGateTest {
         assertThat(actual.requestCount()).as(description).isEqualTo(expected.requestCount());
         assertThat(actual.meanSteps()).as(description).isLessThanOrEqualTo(expected.meanSteps());
         assertThat(actual.maxSteps()).as(description).isLessThanOrEqualTo(expected.maxSteps());
-        assertThat(actual.undecidedCount()).as(description).isLessThanOrEqualTo(expected.undecidedCount());
+        assertThat(actual.undecidedCount()).as(description).isZero();
         assertThat(actual.permittedCount()).as(description).isGreaterThanOrEqualTo(expected.permittedCount());
     }
 }

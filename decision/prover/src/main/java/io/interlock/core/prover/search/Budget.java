@@ -38,6 +38,14 @@ final class Budget {
         }
     }
 
+    /** Returns a budget for the next {@code stepCount} steps of the same search. */
+    Budget createPart(long stepCount) {
+        Budget part = new Budget(workspace, stepCount);
+        part.usesLongFilters =
+                usesLongFilters || Workspace.VISITS_PER_STEP * getUsedSteps() > PathRouter.LONG_COMPONENT_SIZE;
+        return part;
+    }
+
     long getStepLimit() {
         return stepLimit;
     }

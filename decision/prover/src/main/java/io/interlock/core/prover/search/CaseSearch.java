@@ -27,6 +27,9 @@ final class CaseSearch {
     /** From the round with this limit on, each round is followed by a search for a {@linkplain #refuteLocally local proof}. */
     private static final int MIN_LOCAL_PROOF_VISITS = 128;
 
+    /** The steps for the literals of a case that a further split can narrow. */
+    private static final long PARTIAL_CASE_STEPS = 16_000;
+
     private final Bounds bounds;
     private final Budget budget;
     private final FormulaTree tree;
@@ -93,7 +96,16 @@ final class CaseSearch {
         if (unit != null) {
             return splitDisjunction(unit, depth, this::refuteCase);
         }
-        switch (solveLiterals(tree.listRequiredLiterals(), depth)) {
+        // A case with fewer literals has more worlds, but can be harder: a further literal often confines its paths.
+        Node openDisjunction = tree.findOpenDisjunction();
+        long stepLimit = openDisjunction == null ? Long.MAX_VALUE : PARTIAL_CASE_STEPS;
+        switch (solveLiterals(tree.listRequiredLiterals(), depth, stepLimit)) {
+            case null -> {
+                if (openDisjunction == null) {
+                    throw new Budget.ExhaustedException();
+                }
+                return splitDisjunction(openDisjunction, depth, this::refuteCase);
+            }
             case ConjunctionSolver.Satisfied(IntList activePoints) -> {
                 Bounds world = worldsByActivePoints.computeIfAbsent(
                         new IntOpenHashSet(activePoints), unused -> bounds.restrictToWorld(activePoints));
@@ -151,7 +163,8 @@ final class CaseSearch {
         return refutation;
     }
 
-    private ConjunctionSolver.Result solveLiterals(List<Literal> literals, int depth) {
+    /** Returns null if that needs more than {@code stepLimit} steps. */
+    private ConjunctionSolver.@Nullable Result solveLiterals(List<Literal> literals, int depth, long stepLimit) {
         budget.addSteps(literals.size() + lemmas.size());
         for (ConjunctionSolver.Refuted lemma : lemmas) {
             if (literals.containsAll(lemma.core())) {
@@ -159,11 +172,17 @@ final class CaseSearch {
                 return lemma;
             }
         }
-        ConjunctionSolver.Result result = new ConjunctionSolver(literals, budget).solveIn(bounds.getCache(), depth);
-        if (result instanceof ConjunctionSolver.Refuted refuted) {
-            lemmas.add(refuted);
+        Budget part = budget.createPart(Math.min(stepLimit, budget.requireSteps()));
+        try {
+            ConjunctionSolver.Result result = new ConjunctionSolver(literals, part).solveIn(bounds.getCache(), depth);
+            if (result instanceof ConjunctionSolver.Refuted refuted) {
+                lemmas.add(refuted);
+            }
+            return result;
+        } catch (Budget.ExhaustedException e) {
+            budget.requireSteps();
+            return null;
         }
-        return result;
     }
 
     /** A refutation of one case that does not rely on the split replaces it. */

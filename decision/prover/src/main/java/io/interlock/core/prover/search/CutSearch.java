@@ -1,6 +1,5 @@
 package io.interlock.core.prover.search;
 
-import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Frame;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds out, in resumable rounds, whether the kernel accepts a cut behind a {@link Barrier}. */
 final class CutSearch {
     /** A search of the contracted graph that needs more visits is in a silent area, which the coarse graph crosses far sooner. */
-    static final int EXACT_VISIT_LIMIT = 2_048;
+    static final int EXACT_VISIT_LIMIT = 1_024;
 
     final Step.Cut cut;
 
@@ -25,7 +24,9 @@ final class CutSearch {
 
     private int examinedCount;
     private boolean hasTriedCoarseGraph;
-    private boolean isValidOnCoarseGraph;
+
+    /** The part of the barrier with which the cut is valid on the coarse graph, if it is. */
+    private @Nullable Barrier coarseBarrier;
 
     private CutSearch(Step.Cut cut, RegionSearch region, SearchGraph graph, Atom remainder) {
         this.cut = cut;
@@ -60,30 +61,24 @@ final class CutSearch {
 
     /** For a valid cut, returns the part of its barrier that it needs. */
     Barrier getUsedBarrier() {
-        return isValidOnCoarseGraph
-                ? region.barrier
+        return coarseBarrier != null
+                ? coarseBarrier
                 : region.getUsedBarrier(cut.atom().features());
     }
 
-    /** Returns true only if the cut is valid. */
+    /** Returns true only if the cut is valid. Its features alone are tried first, because other cases share those. */
     boolean checkOnCoarseGraph() {
         if (!hasTriedCoarseGraph && graph.isContracted && (cut.atom().isConnection() || !cut.isFromTarget())) {
             hasTriedCoarseGraph = true;
-            isValidOnCoarseGraph = graph.workspace
-                    .traversal()
-                    .visitLevel(
-                            Level.COARSE,
-                            graph.worlds,
-                            graph.frame,
-                            IntList.of(
-                                    cut.isFromTarget()
-                                            ? cut.atom().target()
-                                            : cut.atom().start()),
-                            region.barrier,
-                            Long.MAX_VALUE,
-                            (coarse, worlds, vertex) -> !coarse.isTarget(worlds, remainder, vertex, Truth.UNCERTAIN));
+            int start = cut.isFromTarget() ? cut.atom().target() : cut.atom().start();
+            Barrier features = new Barrier(region.barrier.features());
+            if (features.features() != Feature.NONE && graph.isOutsideCoarseRegion(remainder, start, features)) {
+                coarseBarrier = features;
+            } else if (graph.isOutsideCoarseRegion(remainder, start, region.barrier)) {
+                coarseBarrier = region.barrier;
+            }
         }
-        return isValidOnCoarseGraph;
+        return coarseBarrier != null;
     }
 
     /** Returns whether the cut is valid, or UNCERTAIN if the kernel needs more than {@code visitLimit} steps to see that. */

@@ -33,6 +33,8 @@ final class FormulaTree {
     /** A witness skips an undecided operand that needs a longer search, if a later one is true. */
     private static final int WITNESS_VISIT_LIMIT = 64;
 
+    private static final int MAX_UNDECIDED_ELEMENTS = 2;
+
     private final Bounds bounds;
     private final Budget budget;
     private final Node root;
@@ -128,7 +130,13 @@ final class FormulaTree {
     /** Returns, of the undecided disjunctions that the current case requires, one with the fewest possible operands. */
     @Nullable
     Node findSmallestDisjunction() {
-        return root.findSmallestDisjunction();
+        return root.findSmallestDisjunction(Truth.UNCERTAIN);
+    }
+
+    /** Returns, of the disjunctions that the current case requires and has not split, one with the fewest possible operands. */
+    @Nullable
+    Node findOpenDisjunction() {
+        return root.findSmallestDisjunction(Truth.TRUE);
     }
 
     /** Returns a disjunction that the current case requires, and of which only one operand is possible. */
@@ -264,15 +272,15 @@ final class FormulaTree {
             return attempt;
         }
 
-        private @Nullable Node findSmallestDisjunction() {
-            if (value != Truth.UNCERTAIN || operands == null || isRedundant()) {
+        private @Nullable Node findSmallestDisjunction(Truth expectedValue) {
+            if (value != expectedValue || !isExpansionEnabled || operands == null || isRedundant()) {
                 return null;
             } else if (!isAll && selectedOperand == null) {
                 return this;
             }
             Node smallest = null;
             for (Node operand : caseOperands) {
-                Node candidate = operand.findSmallestDisjunction();
+                Node candidate = operand.findSmallestDisjunction(expectedValue);
                 if (candidate != null
                         && (smallest == null || candidate.countPossibleOperands() < smallest.countPossibleOperands())) {
                     smallest = candidate;
@@ -417,6 +425,7 @@ final class FormulaTree {
                 return Truth.UNCERTAIN;
             }
             Truth result = Truth.of(isAll);
+            int undecidedCount = 0;
             for (Node operand : caseOperands) {
                 // A deferred operand waits while short searches of those before it may still decide the junction.
                 if (result == Truth.UNCERTAIN
@@ -435,6 +444,14 @@ final class FormulaTree {
                     return operandValue;
                 }
                 result = operandValue == Truth.UNCERTAIN ? operandValue : result;
+                // A refutation needs every element, so the others can wait. Each has frames, and so searches, of its
+                // own.
+                if (!isAll
+                        && formula instanceof Quantifier
+                        && operandValue == Truth.UNCERTAIN
+                        && ++undecidedCount == MAX_UNDECIDED_ELEMENTS) {
+                    break;
+                }
             }
             return result;
         }

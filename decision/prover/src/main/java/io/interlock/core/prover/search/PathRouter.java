@@ -20,7 +20,7 @@ final class PathRouter {
     /** The nodes of one certain component that a {@link BarrierFilter} examines at first, and after a failure. */
     private static final int SHORT_COMPONENT_SIZE = 256;
 
-    private static final int LONG_COMPONENT_SIZE = 2_048;
+    static final int LONG_COMPONENT_SIZE = 2_048;
 
     private final List<Literal> literals;
     private final Budget budget;

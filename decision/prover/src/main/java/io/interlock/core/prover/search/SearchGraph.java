@@ -3,13 +3,16 @@ package io.interlock.core.prover.search;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.EdgeRange;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Graph;
 import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.SingleNodeGraph;
+import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -26,7 +29,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +72,10 @@ final class SearchGraph {
 
     private final int switchedKinds;
     private final List<Exploration> explorations = new ArrayList<>(4);
+
+    private final Map<CoarseCut, Boolean> coarseCuts = new HashMap<>();
+
+    private record CoarseCut(Atom atom, int start, Barrier barrier) {}
 
     /** An edge or a feature counts if its value is at least {@code bound}. */
     SearchGraph(SearchCache cache, Frame frame, Truth bound) {
@@ -120,6 +129,18 @@ final class SearchGraph {
         if (visitCount >= maxVisitCount) {
             throw new SearchCache.LongSearchException();
         }
+    }
+
+    /** Returns true only if {@code start} reaches no target of {@code atom} in any world in which it avoids {@code barrier}. */
+    boolean isOutsideCoarseRegion(Atom atom, int start, Barrier barrier) {
+        Traversal.Visitor lacksTarget =
+                (coarse, searched, vertex) -> !coarse.isTarget(searched, atom, vertex, Truth.UNCERTAIN);
+        return coarseCuts.computeIfAbsent(
+                new CoarseCut(atom, start, barrier),
+                unused -> workspace
+                        .traversal()
+                        .visitLevel(
+                                Level.COARSE, worlds, frame, IntList.of(start), barrier, Long.MAX_VALUE, lacksTarget));
     }
 
     int findVertex(int node) {
