@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway implements AutoCloseable {
     private final GatewayChannel gatewayChannel;
+    private @Nullable OwnerPath ownerPath;
     private final List<Cancellable> components = new ArrayList<>();
     private final Set<StationSession> openSessions = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -164,11 +165,12 @@ public final class Gateway implements AutoCloseable {
                 gatewayId, environment.random().nextLong(), uplink, uplink::getCluster, environment.recordDisk());
         uplink.addListener(path);
         components.add(path);
+        ownerPath = path;
         return path;
     }
 
     private StationDriver createIec104Driver(
-            @Nullable OwnerPath ownerPath,
+            @Nullable OwnerPath path,
             Iec104Configuration configuration,
             List<Outstation> outstations,
             GatewayConfiguration.Tuning tuning,
@@ -176,8 +178,8 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses,
             PeerGateways peers) {
-        ConnectionListeners listeners = new ConnectionListeners(
-                configuration, environment, uplink, diagnoses, peers, gatewayChannel, ownerPath);
+        ConnectionListeners listeners =
+                new ConnectionListeners(configuration, environment, uplink, diagnoses, peers, gatewayChannel, path);
         components.add(listeners);
         return new Iec104Driver(
                 outstations,
@@ -187,6 +189,11 @@ public final class Gateway implements AutoCloseable {
                 environment.random(),
                 environment.wallClock(),
                 listeners);
+    }
+
+    /** As {@link OwnerPath#advanceHandover}. It returns true at once without a {@link Environment#recordDisk}. */
+    public boolean advanceHandover() {
+        return ownerPath == null || ownerPath.advanceHandover();
     }
 
     @Override

@@ -102,6 +102,27 @@ class OwnedStreamTest {
         assertThat(findOpenBreaker().releasedBy()).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0, true, alice", "true, 0, true, ", "false, 1, true, ", "false, 0, false, "})
+    void handoverKeepsTheReleasesOnlyWithContinuity(
+            boolean hasGap, long epochOffset, boolean isContinuous, String expectedUser) {
+        owner.send(new ChangedReading("Q0", PointValue.OPEN));
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "inspected"));
+        Owner successor = new Owner("g2");
+        if (hasGap) {
+            owner.send(new StreamRecord.Gap());
+        }
+
+        owner.send(new StreamRecord.Handover("g2", successor.runId + epochOffset, List.of()));
+        assertThat(getOwner().gateway()).isEqualTo(hasGap ? "g1" : "g2");
+        assertThat(interlock.getReading("Q0").isUnknown()).isTrue();
+        interlock.reloadFollower();
+        successor.send(
+                new StreamRecord.Started(1, getOwner().epoch(), 0, isContinuous), createReadings(PointValue.OPEN));
+
+        assertThat(findOpenBreaker().releasedBy()).isEqualTo(expectedUser);
+    }
+
     @Test
     void replacedStreamChangesNoReadingAndProvesNoFreshness() {
         Owner replaced = owner;
@@ -122,9 +143,11 @@ class OwnedStreamTest {
         long earlierEpoch = getOwner().epoch();
         interlock.getDecider().decideReport(new EntryContent.GrantOwner("g1", List.of("A")));
 
-        new Owner("g1").send(new StreamRecord.Started(1, earlierEpoch, 0), createReadings(PointValue.CLOSED));
-        new Owner("g1").send(new StreamRecord.Started(2, getOwner().epoch(), 0), createReadings(PointValue.CLOSED));
-        new Owner("g2").send(new StreamRecord.Started(1, getOwner().epoch(), 0), createReadings(PointValue.CLOSED));
+        new Owner("g1").send(new StreamRecord.Started(1, earlierEpoch, 0, false), createReadings(PointValue.CLOSED));
+        new Owner("g1")
+                .send(new StreamRecord.Started(2, getOwner().epoch(), 0, false), createReadings(PointValue.CLOSED));
+        new Owner("g2")
+                .send(new StreamRecord.Started(1, getOwner().epoch(), 0, false), createReadings(PointValue.CLOSED));
 
         assertThat(interlock.getReading("Q0")).isEqualTo(Reading.UNREACHABLE);
     }
@@ -268,7 +291,7 @@ class OwnedStreamTest {
     private Owner startOwner(String gateway) {
         interlock.getDecider().decideReport(new EntryContent.GrantOwner(gateway, List.of("A")));
         Owner started = new Owner(gateway);
-        started.send(new StreamRecord.Started(1, getOwner().epoch(), 10_000));
+        started.send(new StreamRecord.Started(1, getOwner().epoch(), 10_000, false));
         return started;
     }
 

@@ -42,6 +42,7 @@ public final class ActivationAgent implements ConnectionListener {
     private Phase phase = Phase.DOWN;
     private Cancellable silenceTimer = () -> {};
     private Runnable handoverListener = () -> {};
+    private long connectionEpoch;
     private long startNs;
     private long lastAsduNs;
     private long lastLeaderlessActivationNs;
@@ -130,6 +131,7 @@ public final class ActivationAgent implements ConnectionListener {
     public void onConnect(StationChannel newChannel) {
         suspension.recordConnection();
         channel = newChannel;
+        connectionEpoch = newChannel.getEpoch();
         setPhase(Phase.STANDBY);
     }
 
@@ -200,6 +202,12 @@ public final class ActivationAgent implements ConnectionListener {
         phase = newPhase;
         isSuspensionReported = suspension.isInEffect();
         client.reportStatus(new ActivationClient.Status(
-                this, stations, isProxied, newPhase, startNs, isSuspensionReported, grantCheck != null));
+                this,
+                stations,
+                isProxied,
+                newPhase,
+                startNs,
+                isSuspensionReported,
+                grantCheck == null ? null : connectionEpoch));
     }
 }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the phases of a gateway's {@link ActivationAgent}s to the leader, and passes its choices to them. */
 public final class ActivationClient implements LeaderChannel.Listener {
@@ -25,7 +26,7 @@ public final class ActivationClient implements LeaderChannel.Listener {
             Phase phase,
             long startNs,
             boolean isDialingSuspended,
-            boolean needsGrant) {}
+            @Nullable Long ownerConnectionEpoch) {}
 
     public ActivationClient(LeaderChannel leader, PeerGateways peers) {
         this.peers = peers;
@@ -53,7 +54,9 @@ public final class ActivationClient implements LeaderChannel.Listener {
         leader.getLoop().execute(() -> {
             statusByStation.put(status.stations().getFirst(), status);
             // The stream of an owner is no link of its own.
-            boolean isLinked = status.needsGrant() ? status.phase().isConnected() : status.phase() == Phase.STANDBY;
+            boolean isLinked = status.ownerConnectionEpoch() != null
+                    ? status.phase().isConnected()
+                    : status.phase() == Phase.STANDBY;
             status.stations().forEach(station -> leader.setStandby(station, isLinked));
             sendReport(List.of(status));
         });
@@ -96,7 +99,7 @@ public final class ActivationClient implements LeaderChannel.Listener {
                         status.phase(),
                         nowNs - status.startNs(),
                         status.isDialingSuspended(),
-                        status.needsGrant()))
+                        status.ownerConnectionEpoch()))
                 .toList()));
     }
 }

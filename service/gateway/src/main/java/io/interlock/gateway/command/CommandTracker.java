@@ -80,6 +80,11 @@ public final class CommandTracker implements CommandListener {
         }
     }
 
+    /** Returns true if no command waits or runs. */
+    public boolean isIdle() {
+        return waiting.isEmpty() && unresolved.isEmpty();
+    }
+
     @Override
     public boolean isSelectOutstanding() {
         return !unresolved.isEmpty() && unresolved.getLast().isSelectOutstanding();

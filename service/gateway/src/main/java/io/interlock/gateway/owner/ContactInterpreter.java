@@ -80,6 +80,17 @@ final class ContactInterpreter implements ObjectListener {
         contradictedSinceNs = nowNs;
     }
 
+    @Nullable
+    Integer getRetainedValue() {
+        return retainedValue;
+    }
+
+    void retainEvent(int value, long nowNs) {
+        retainedValue = value;
+        retainedSinceNs = nowNs;
+        wasQueueEmpty = false;
+    }
+
     /** Makes the next reply count, after an overflow or a cleared alarm. */
     void discardEvent(long nowNs) {
         retainedValue = null;
@@ -137,11 +148,8 @@ final class ContactInterpreter implements ObjectListener {
     @Override
     public boolean onEvent(int eventValue, @Nullable EventTime time, long nowNs) {
         reports.recordEvent();
-        boolean isNew = retainedValue == null || !isEquivalent(retainedValue, eventValue);
-        if (isNew) {
-            retainedValue = eventValue;
-            retainedSinceNs = nowNs;
-            wasQueueEmpty = false;
+        if (retainedValue == null || !isEquivalent(retainedValue, eventValue)) {
+            retainEvent(eventValue, nowNs);
         }
         if (owner.classifyValue(eventValue) == contradictedValue) {
             setContradiction(null, nowNs);

@@ -1,5 +1,6 @@
 package io.interlock.gateway.owner;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.telemetry.StreamBatch;
@@ -7,6 +8,7 @@ import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.uplink.LeaderChannel;
+import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replication.storage.Storage;
 import io.interlock.transport.Cancellable;
@@ -26,6 +28,7 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
     private static final long INTERVAL_NS = MILLISECONDS.toNanos(5);
 
     private final String gatewayId;
+    private final LeaderChannel leader;
     private final EventLoop loop;
     private final StreamWriter writer;
     private final StreamUploader uploader;
@@ -49,6 +52,7 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
     /** {@code runId} must be random. */
     public OwnerPath(String gatewayId, long runId, LeaderChannel leader, Supplier<ClusterView> cluster, Disk disk) {
         this.gatewayId = gatewayId;
+        this.leader = leader;
         loop = leader.getLoop();
         writer = new StreamWriter(runId);
         WriteAheadLog log = new WriteAheadLog(disk.storage());
@@ -77,6 +81,22 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         return agent;
     }
 
+    /**
+     * Starts to hand each outstation with an exclusive event queue to a standby gateway. Call it on the uplink's event loop before a
+     * planned stop, and again until it returns true or the stop is due. The other outstations then have an ordinary takeover.
+     */
+    public boolean advanceHandover() {
+        List<String> stations = agentsByStation.keySet().stream()
+                .filter(station -> findOwnGrant(station) != null
+                        && requireNonNull(agentsByStation.get(station)).canHandOver())
+                .sorted()
+                .toList();
+        if (!stations.isEmpty()) {
+            leader.sendToLeader(new GatewayToReplica.HandoverRequest(stations));
+        }
+        return stations.isEmpty();
+    }
+
     @Override
     public void onNewLeader() {
         uploader.handleNewLeader();
@@ -96,6 +116,8 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
             committed
                     .replacedStreams()
                     .forEach(mark -> notifyAgent(mark.station(), agent -> agent.closeStream(mark.streamId())));
+        } else if (message instanceof ReplicaToGateway.Successor successor) {
+            notifyAgent(successor.station(), agent -> agent.prepareHandover(successor));
         } else if (message instanceof ReplicaToGateway.DeliverCommand delivery) {
             notifyAgent(delivery.command().station(), agent -> agent.deliverCommand(delivery));
         }

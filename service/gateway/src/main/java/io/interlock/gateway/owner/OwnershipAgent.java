@@ -35,11 +35,16 @@ public final class OwnershipAgent implements OutstationListener {
     private final LinkTimeouts timeouts;
     private final DriverContext context;
     private final EventLoop loop;
-    private final boolean hasSharedQueue;
+    private final EventQueue eventQueue;
     private @Nullable StationConnection connection;
     private @Nullable FrameAcknowledger acknowledger;
     private CommandTracker commands = new CommandTracker();
     private @Nullable Long lastStreamEndNs;
+    private ReplicaToGateway.@Nullable Successor successor;
+    private long successorKnownSinceNs;
+
+    /** From the handover on, this connection acknowledges nothing, so that the outstation repeats its events to the successor. */
+    private boolean hasHandedOver;
 
     /**
      * The timeouts of the protocol's link layer.
@@ -55,7 +60,7 @@ public final class OwnershipAgent implements OutstationListener {
         this.timeouts = timeouts;
         this.context = context;
         this.loop = loop;
-        hasSharedQueue = stations.getFirst().profile().eventQueue() == EventQueue.SHARED;
+        eventQueue = stations.getFirst().profile().eventQueue();
         for (PointLayout station : stations) {
             layoutsByStation.put(station.station(), station);
             problemsByStation.put(station.station(), new ProblemReporter(station.station(), context.diagnoses()));
@@ -72,6 +77,8 @@ public final class OwnershipAgent implements OutstationListener {
     public void onConnect(StationConnection newConnection) {
         connection = newConnection;
         commands = new CommandTracker();
+        successor = null;
+        hasHandedOver = false;
         acknowledger =
                 new FrameAcknowledger(newConnection, path.getWriter(), timeouts.acknowledgementTimeoutNs(), loop);
     }
@@ -87,11 +94,13 @@ public final class OwnershipAgent implements OutstationListener {
         if (grant == null || grant.incarnation() != requireNonNull(connection).getIncarnation()) {
             throw new InvalidInputException("this gateway does not own station '" + station + "'");
         }
-        usedGrantsByStation.put(station, grant);
+        boolean isFirstStart = usedGrantsByStation.put(station, grant) == null;
         PointLayout layout = requireNonNull(layoutsByStation.get(station));
         RecordStream stream = new RecordStream(station, connection, path.getWriter(), requireNonNull(acknowledger));
-        stream.appendRecord(
-                new StreamRecord.Started(grant.incarnation(), grant.grant().epoch(), layout.maxCommandDelayMs()));
+        StreamRecord.Handover handover = grant.grant().handover();
+        boolean isContinuous = isFirstStart && handover != null && handover.connectionEpoch() == connection.getEpoch();
+        stream.appendRecord(new StreamRecord.Started(
+                grant.incarnation(), grant.grant().epoch(), layout.maxCommandDelayMs(), isContinuous));
         ReadingInterpreter interpreter = new ReadingInterpreter(
                 layout,
                 stream,
@@ -100,7 +109,9 @@ public final class OwnershipAgent implements OutstationListener {
                 loop,
                 requireNonNull(problemsByStation.get(station)),
                 computeFenceNs(grant));
-        interpreter.inheritContradictions(grant.grant().contradictions());
+        interpreter.startStream(
+                grant.grant().contradictions(),
+                isContinuous ? requireNonNull(handover).retainedEvents() : null);
         interpretersByStation.put(station, interpreter);
         return interpreter;
     }
@@ -161,6 +172,18 @@ public final class OwnershipAgent implements OutstationListener {
         }
     }
 
+    /** Thread-safe. */
+    boolean canHandOver() {
+        return eventQueue == EventQueue.EXCLUSIVE;
+    }
+
+    void prepareHandover(ReplicaToGateway.Successor newSuccessor) {
+        if (canHandOver() && !newSuccessor.equals(successor)) {
+            successor = newSuccessor;
+            successorKnownSinceNs = loop.getMonotonicTimeNs();
+        }
+    }
+
     void requestFullReadings(String station) {
         ReadingInterpreter interpreter = interpretersByStation.get(station);
         if (interpreter != null) {
@@ -176,7 +199,7 @@ public final class OwnershipAgent implements OutstationListener {
         if (path.getWriter().isFull()) {
             return "this gateway cannot keep more uncommitted records";
         }
-        return hasSharedQueue && !path.hasLease(loop.getMonotonicTimeNs())
+        return eventQueue == EventQueue.SHARED && !path.hasLease(loop.getMonotonicTimeNs())
                 ? "this gateway's lease has expired, and eventQueue is 'shared'"
                 : null;
     }
@@ -184,7 +207,7 @@ public final class OwnershipAgent implements OutstationListener {
     /** A shared queue serves the previous owner until its lease ends, and then until the outstation notices the close. */
     private long computeFenceNs(ReceivedGrant grant) {
         long nowNs = loop.getMonotonicTimeNs();
-        if (!hasSharedQueue) {
+        if (eventQueue != EventQueue.SHARED) {
             return nowNs;
         }
         long closeDelayNs = grant.receiveTimeNs() + StreamUploader.LEASE_NS - nowNs;
@@ -194,13 +217,29 @@ public final class OwnershipAgent implements OutstationListener {
         return nowNs + Math.max(0, closeDelayNs + timeouts.peerTimeoutNs());
     }
 
+    /** An answered poll proves that no other connection was started since the successor opened its own. */
+    private void handOverIfReady() {
+        ReplicaToGateway.Successor next = successor;
+        if (next != null
+                && commands.isIdle()
+                && !interpretersByStation.isEmpty()
+                && interpretersByStation.values().stream()
+                        .allMatch(interpreter -> interpreter.hasReadingsSince(successorKnownSinceNs))) {
+            hasHandedOver = true;
+            interpretersByStation
+                    .values()
+                    .forEach(interpreter -> interpreter.handOver(next.gateway(), next.connectionEpoch()));
+        }
+    }
+
     private void advanceAcknowledgement(long nowNs) {
         boolean hasHeldEvent = false;
         for (ReadingInterpreter interpreter : interpretersByStation.values()) {
             hasHeldEvent |= interpreter.holdsEvent(nowNs);
         }
-        if (!hasHeldEvent) {
+        if (!hasHeldEvent && !hasHandedOver) {
             requireNonNull(acknowledger).markRecordsComplete();
+            handOverIfReady();
         }
         requireNonNull(acknowledger).acknowledgeFrames();
     }

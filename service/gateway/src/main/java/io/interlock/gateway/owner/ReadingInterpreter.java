@@ -1,6 +1,7 @@
 package io.interlock.gateway.owner;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.CommandStatus;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -58,10 +60,9 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private final Map<String, String> pendingDevicesByPermit = new LinkedHashMap<>();
     private StationWatermark watermark;
     private @Nullable StationPoints catalogEntry;
-    private long gapNs;
+    private long quarantineEndNs;
     private long lastPollStationClockMs;
     private boolean hasReadings;
-    private boolean isEnded;
     private List<String> reportedPendingDevices = List.of();
     private List<String> alarmPoints = List.of();
 
@@ -156,17 +157,22 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         exclusionAlarm = new CommonAddressAlarm(layout.station(), context.alarms());
         watermark = createWatermark();
         applyCatalog(context.cluster().get());
-        startQuarantine();
     }
 
-    void inheritContradictions(List<StreamRecord.Contradiction> contradictions) {
+    /** {@code retainedEvents} is null after a gap. Otherwise they are those of the previous owner, and replace the quarantine. */
+    void startStream(
+            List<StreamRecord.Contradiction> contradictions,
+            @Nullable List<StreamRecord.RetainedEvent> retainedEvents) {
+        long nowNs = loop.getMonotonicTimeNs();
+        startQuarantine(retainedEvents == null ? layout.profile().getMaxCacheAgeNs() : 0);
         for (StreamRecord.Contradiction contradiction : contradictions) {
-            Point point = pointsById.get(contradiction.point());
-            if (point != null && contradiction.contactIndex() < point.contacts.size()) {
-                point.contacts
-                        .get(contradiction.contactIndex())
-                        .inheritContradiction(contradiction.value(), loop.getMonotonicTimeNs());
-            }
+            findContact(contradiction.point(), contradiction.contactIndex())
+                    .ifPresent(contact -> contact.inheritContradiction(contradiction.value(), nowNs));
+        }
+        for (StreamRecord.RetainedEvent event :
+                requireNonNullElse(retainedEvents, List.<StreamRecord.RetainedEvent>of())) {
+            findContact(event.point(), event.contactIndex())
+                    .ifPresent(contact -> contact.retainEvent(event.rawValue(), nowNs));
         }
     }
 
@@ -175,7 +181,26 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     }
 
     boolean isEnded() {
-        return isEnded;
+        return stream.isEnded();
+    }
+
+    /** Returns true if the station is not in quarantine, and has answered polls that were sent at {@code timeNs} or later. */
+    boolean hasReadingsSince(long timeNs) {
+        Long freshAtNs = watermark.getTimeNs();
+        return hasReadings && freshAtNs != null && freshAtNs - timeNs >= 0;
+    }
+
+    void handOver(String successor, long connectionEpoch) {
+        List<StreamRecord.RetainedEvent> retainedEvents = new ArrayList<>();
+        for (Point point : points) {
+            for (int index = 0; index < point.contacts.size(); index++) {
+                Integer value = point.contacts.get(index).getRetainedValue();
+                if (value != null && image.isInCatalog(point.index)) {
+                    retainedEvents.add(new StreamRecord.RetainedEvent(point.definition.id(), index, value));
+                }
+            }
+        }
+        endStream(new StreamRecord.Handover(successor, connectionEpoch, retainedEvents));
     }
 
     @Override
@@ -187,7 +212,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     public void onPollEnd(int pollGroup, long sendTimeNs, boolean wasQueueEmpty) {
         long nowNs = loop.getMonotonicTimeNs();
         watermark.recordPoll(pollGroup, sendTimeNs);
-        lastPollStationClockMs = stream.connection().toStationClockMs(sendTimeNs);
+        lastPollStationClockMs = stream.getConnection().toStationClockMs(sendTimeNs);
         if (wasQueueEmpty) {
             events.endBacklog(nowNs);
             streamContacts().forEach(ContactInterpreter::recordEmptyQueue);
@@ -198,23 +223,25 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
                     || !Objects.equals(
                             catalogEntry, context.cluster().get().stations().get(layout.station()))
                     || !pendingDevicesByPermit.values().containsAll(reportedPendingDevices);
-            hasReadings |= freshAtNs - computeQuarantineEndNs() >= 0;
+            hasReadings |= freshAtNs - quarantineEndNs >= 0;
             if (isOutdated) {
                 requestSnapshot();
             }
             stream.setMark(freshAtNs, hasReadings);
         }
-        updateAlarms(nowNs);
+        if (!stream.isEnded()) {
+            updateAlarms(nowNs);
+        }
     }
 
     @Override
     public void onEventLoss(LossCause cause) {
         stream.appendRecord(new StreamRecord.Gap());
-        startQuarantine();
+        startQuarantine(layout.profile().getMaxCacheAgeNs());
         watermark = createWatermark();
         streamContacts().forEach(contact -> {
             if (cause == LossCause.OVERFLOW) {
-                contact.discardEvent(gapNs);
+                contact.discardEvent(loop.getMonotonicTimeNs());
             }
             contact.resetValue();
         });
@@ -234,14 +261,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
 
     @Override
     public void onRemoval() {
-        if (!isEnded) {
-            isEnded = true;
-            hasReadings = false;
-            events.startBacklog(loop.getMonotonicTimeNs());
-            stream.endStream();
-            exclusionAlarm.updateCondition(List.of(), loop.getMonotonicTimeNs());
-            setAlarmPoints(List.of());
-        }
+        endStream(new StreamRecord.Ended());
     }
 
     @Override
@@ -314,12 +334,13 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     }
 
     /** Call it after the record of the gap, because its mark would make the earlier readings fresh. */
-    private void startQuarantine() {
-        gapNs = loop.getMonotonicTimeNs();
+    private void startQuarantine(long cacheAgeNs) {
+        long gapNs = loop.getMonotonicTimeNs();
+        quarantineEndNs = gapNs + Math.max(0, fenceNs - gapNs) + cacheAgeNs;
         hasReadings = false;
         events.startBacklog(gapNs);
         stream.setMark(gapNs, false);
-        long durationMs = TimeUnit.NANOSECONDS.toMillis(computeQuarantineEndNs() - gapNs);
+        long durationMs = TimeUnit.NANOSECONDS.toMillis(quarantineEndNs - gapNs);
         if (durationMs > 0) {
             problems.setProblem("events may have been missed, so no reply counts for " + Math.ceilDiv(durationMs, 1_000)
                     + " s; a lower maxCacheAgeMs"
@@ -328,8 +349,19 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         }
     }
 
-    private long computeQuarantineEndNs() {
-        return gapNs + Math.max(0, fenceNs - gapNs) + layout.profile().getMaxCacheAgeNs();
+    private void endStream(StreamRecord.Content lastRecord) {
+        if (!stream.isEnded()) {
+            events.startBacklog(loop.getMonotonicTimeNs());
+            stream.endStream(lastRecord);
+            exclusionAlarm.updateCondition(List.of(), loop.getMonotonicTimeNs());
+            setAlarmPoints(List.of());
+        }
+    }
+
+    private Optional<ContactInterpreter> findContact(String pointId, int contactIndex) {
+        return Optional.ofNullable(pointsById.get(pointId))
+                .filter(point -> contactIndex >= 0 && contactIndex < point.contacts.size())
+                .map(point -> point.contacts.get(contactIndex));
     }
 
     private void notifyPassedPosition(String device, Position position) {
@@ -351,7 +383,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
                     .setContradictedPoints(
                             layout.station(),
                             newPoints,
-                            () -> stream.connection().executeIfOpen(() -> discardClearedEvents(newPoints)));
+                            () -> stream.getConnection().executeIfOpen(() -> discardClearedEvents(newPoints)));
         }
     }
 

@@ -3,31 +3,58 @@ package io.interlock.gateway.owner;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.gateway.driver.StationConnection;
 
-/** The records and marks of one station on one connection. */
-record RecordStream(String station, StationConnection connection, StreamWriter writer, FrameAcknowledger acknowledger) {
-    /** Returns the writer's number of records up to and including this one. */
-    long appendRecord(StreamRecord.Content content) {
-        long recordCount = writer.appendRecord(new StreamRecord(station, connection.getEpoch(), content));
-        acknowledger.setRecordCount(recordCount);
-        return recordCount;
+/** The records and marks of one station on one connection. It discards those that follow its last record. */
+final class RecordStream {
+    private final String station;
+    private final StationConnection connection;
+    private final StreamWriter writer;
+    private final FrameAcknowledger acknowledger;
+    private boolean isEnded;
+
+    RecordStream(String station, StationConnection connection, StreamWriter writer, FrameAcknowledger acknowledger) {
+        this.station = station;
+        this.connection = connection;
+        this.writer = writer;
+        this.acknowledger = acknowledger;
     }
 
-    /** Runs {@code task} once {@code content} is durable, unless the connection has closed by then. */
+    StationConnection getConnection() {
+        return connection;
+    }
+
+    boolean isEnded() {
+        return isEnded;
+    }
+
+    void appendRecord(StreamRecord.Content content) {
+        if (!isEnded) {
+            acknowledger.setRecordCount(writer.appendRecord(new StreamRecord(station, connection.getEpoch(), content)));
+        }
+    }
+
+    /** Runs {@code task} once {@code content} is durable, unless the stream has ended by then. */
     void appendDurably(StreamRecord.Content content, Runnable task) {
+        appendRecord(content);
         writer.runWhenDurable(
-                appendRecord(content),
+                writer.getRecordCount(),
                 () -> connection.executeIfOpen(() -> {
-                    task.run();
-                    connection.sendDueRequests();
+                    if (!isEnded) {
+                        task.run();
+                        connection.sendDueRequests();
+                    }
                 }));
     }
 
     void setMark(long freshAtNs, boolean hasReadings) {
-        writer.setMark(station, connection.getEpoch(), freshAtNs, connection.toStationClockMs(freshAtNs), hasReadings);
+        if (!isEnded) {
+            writer.setMark(
+                    station, connection.getEpoch(), freshAtNs, connection.toStationClockMs(freshAtNs), hasReadings);
+        }
     }
 
-    void endStream() {
+    void endStream(StreamRecord.Content lastRecord) {
         writer.removeMark(station);
-        appendRecord(new StreamRecord.Ended());
+        appendRecord(lastRecord);
+        isEnded = true;
     }
 }

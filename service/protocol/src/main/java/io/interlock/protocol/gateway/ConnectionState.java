@@ -2,6 +2,7 @@ package io.interlock.protocol.gateway;
 
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One gateway's connection to an IEC 104 outstation that allows a single active connection.
@@ -9,7 +10,7 @@ import java.util.List;
  * @param stations the sorted ids of the stations that share the connection; the first identifies the outstation
  * @param timeSinceStartNs the time since STARTDT was confirmed, if {@link Phase#isStarted}
  * @param isDialingSuspended true if a {@link ReplicaToGateway.DialControl} is in effect, and no earlier attempt is outstanding
- * @param needsGrant true if the gateway starts the connection only as the owner of the stations
+ * @param ownerConnectionEpoch that of the last connection, if the gateway starts one only as the owner of the stations
  */
 public record ConnectionState(
         List<String> stations,
@@ -17,9 +18,9 @@ public record ConnectionState(
         Phase phase,
         long timeSinceStartNs,
         @SinceLevel(value = 4, omittable = true) boolean isDialingSuspended,
-        @SinceLevel(5) boolean needsGrant) {
+        @SinceLevel(5) @Nullable Long ownerConnectionEpoch) {
     public ConnectionState(List<String> stations, boolean isProxied, Phase phase, long timeSinceStartNs) {
-        this(stations, isProxied, phase, timeSinceStartNs, false, false);
+        this(stations, isProxied, phase, timeSinceStartNs, false, null);
     }
 
     /** A stage in the life cycle of the connection. */

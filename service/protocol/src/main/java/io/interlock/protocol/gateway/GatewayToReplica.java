@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.EventLogAcknowledgement.class, name = "eventLogAcknowledgement"),
     @JsonSubTypes.Type(value = GatewayToReplica.LinkProblemReport.class, name = "linkProblemReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.UnconfirmedEventReport.class, name = "unconfirmedEventReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.HandoverRequest.class, name = "handoverRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.StreamUpload.class, name = "streamUpload"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
@@ -132,6 +133,10 @@ public sealed interface GatewayToReplica {
     @SinceLevel(StreamRecord.FORMAT_LEVEL)
     record StreamUpload(long term, String catalogId, long uploadId, StreamBatch batch, boolean hasEarlierRecords)
             implements GatewayToReplica {}
+
+    /** Asks for a {@link ReplicaToGateway.Successor} of each outstation, by its first station, because the gateway is about to stop. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record HandoverRequest(List<String> stations) implements GatewayToReplica {}
 
     /**
      * The state of the link between the sending gateway and a station.

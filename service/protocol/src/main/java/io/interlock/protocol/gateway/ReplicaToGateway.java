@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Grants.class, name = "grants"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.Successor.class, name = "successor"),
     @JsonSubTypes.Type(value = ReplicaToGateway.StreamCommitted.class, name = "streamCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ActiveAlarms.class, name = "activeAlarms"),
@@ -108,7 +109,16 @@ public sealed interface ReplicaToGateway {
     record Grants(long incarnation, List<Grant> grants) implements ReplicaToGateway {}
 
     /** The owner of {@code station} from the network version {@code epoch} on, and the values that it must not believe. */
-    record Grant(String station, String gateway, long epoch, List<StreamRecord.Contradiction> contradictions) {}
+    record Grant(
+            String station,
+            String gateway,
+            long epoch,
+            List<StreamRecord.Contradiction> contradictions,
+            StreamRecord.@Nullable Handover handover) {}
+
+    /** Names a gateway whose connection to the outstation of {@code station} was open, and not started, before this was sent. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record Successor(String station, String gateway, long connectionEpoch) implements ReplicaToGateway {}
 
     /**
      * Acknowledges a {@link GatewayToReplica.StreamUpload}.

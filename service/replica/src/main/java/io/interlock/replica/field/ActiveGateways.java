@@ -31,9 +31,6 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final StreamSelector streams;
     private final StationOwners owners;
 
-    /** The stations of each outstation, by its first one, whose connection a gateway starts only as their owner. */
-    private final Map<GatewayStation, List<String>> stationsToGrant = new HashMap<>();
-
     private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
     private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
@@ -46,8 +43,6 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
 
     /** A session that has reported its connections, and has been responsive since {@code startNs}. */
     private record Contact(GatewaySession session, long startNs) {}
-
-    private record GatewayStation(String gateway, String station) {}
 
     private record Recipient(String gateway, boolean isActive) {}
 
@@ -81,9 +76,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 (key, contact) ->
                         contact != null && contact.session().equals(session) ? contact : new Contact(session, nowNs));
         for (ConnectionState connection : report.connections()) {
-            stationsToGrant.compute(
-                    new GatewayStation(gateway, connection.stations().getFirst()),
-                    (key, previous) -> connection.needsGrant() ? connection.stations() : null);
+            owners.recordConnection(gateway, connection);
             ActiveGatewaySelector selector = getOrCreateSelector(connection.stations());
             selector.applyState(gateway, connection, nowNs);
             selector.updateSelection(nowNs);
@@ -228,12 +221,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         unsentStations.forEach((recipient, stations) -> {
             GatewaySession session = sessionByGateway.get(recipient.gateway());
             var activation = new ReplicaToGateway.Activation(stations, recipient.isActive());
-            List<String> granted = stations.stream()
-                    .flatMap(station ->
-                            stationsToGrant
-                                    .getOrDefault(new GatewayStation(recipient.gateway(), station), List.of())
-                                    .stream())
-                    .toList();
+            List<String> granted = owners.listStationsToGrant(recipient.gateway(), stations);
             if (recipient.isActive() && !granted.isEmpty()) {
                 owners.grantStations(recipient.gateway(), granted, activation);
             } else if (session != null) {

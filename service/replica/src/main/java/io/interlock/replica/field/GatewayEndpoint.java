@@ -267,6 +267,8 @@ public final class GatewayEndpoint {
                     leader.activeGateways().getOwners().submitUpload(session, upload, frameBytes);
                 }
             }
+            case GatewayToReplica.HandoverRequest request ->
+                leader.activeGateways().getOwners().sendSuccessors(session, request);
             case GatewayToReplica.AlarmReport report -> handleAlarmReport(leader.sequencer(), session, report);
             case GatewayToReplica.SetupReport report ->
                 CommissioningReports.submitSetups(leader.sequencer(), gateway, report);

@@ -9,12 +9,15 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.ownership.OwnershipTable;
 import io.interlock.core.state.ownership.StationOwner;
 import io.interlock.core.telemetry.StreamFilter;
+import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Logs, for one term, the grants of stations and the streams of their owners. It holds no field data. */
 final class StationOwners {
@@ -24,9 +27,47 @@ final class StationOwners {
     /** By gateway, the session that has been sent all grants. */
     private final Map<String, GatewaySession> informedSessions = new TreeMap<>();
 
+    /** By gateway and first station, the connections that start only after a grant. */
+    private final Map<String, Map<String, ConnectionState>> connectionsByGateway = new TreeMap<>();
+
     StationOwners(Sequencer sequencer, Map<String, GatewaySession> sessionByGateway) {
         this.sequencer = sequencer;
         this.sessionByGateway = sessionByGateway;
+    }
+
+    void recordConnection(String gateway, ConnectionState connection) {
+        connectionsByGateway
+                .computeIfAbsent(gateway, absent -> new HashMap<>())
+                .compute(
+                        connection.stations().getFirst(),
+                        (station, previous) -> connection.ownerConnectionEpoch() == null ? null : connection);
+    }
+
+    /** Returns all stations of those outstations, named by {@code firstStations}, for which {@code gateway} needs a grant. */
+    List<String> listStationsToGrant(String gateway, List<String> firstStations) {
+        Map<String, ConnectionState> connections = connectionsByGateway.getOrDefault(gateway, Map.of());
+        return firstStations.stream()
+                .flatMap(station -> Stream.ofNullable(connections.get(station)))
+                .flatMap(connection -> connection.stations().stream())
+                .toList();
+    }
+
+    void sendSuccessors(GatewaySession owner, GatewayToReplica.HandoverRequest request) {
+        for (String station : request.stations()) {
+            for (GatewaySession session : sessionByGateway.values()) {
+                ConnectionState connection = connectionsByGateway
+                        .getOrDefault(session.getGatewayId(), Map.of())
+                        .get(station);
+                if (!session.equals(owner)
+                        && session.isResponsive()
+                        && connection != null
+                        && connection.phase() == ConnectionState.Phase.STANDBY) {
+                    owner.sendMessage(new ReplicaToGateway.Successor(
+                            station, session.getGatewayId(), requireNonNull(connection.ownerConnectionEpoch())));
+                    break;
+                }
+            }
+        }
     }
 
     /** Makes {@code gateway} the owner of the stations of some outstations, and sends it {@code activation} after the commit. */
@@ -41,15 +82,14 @@ final class StationOwners {
                 || sequencer.getSpeculativeState().getFormatLevel() < StreamRecord.FORMAT_LEVEL) {
             return;
         }
-        sequencer.submitReport(new EntryContent.GrantOwner(gateway, modeled));
-        OwnershipTable ownership = sequencer.getSpeculativeState().getOwnership();
-        ReplicaToGateway.Grants grants = createGrants(modeled.stream()
-                .map(station -> requireNonNull(ownership.findOwner(station)))
-                .toList());
-        sequencer.runAfterCommit(() -> {
-            GatewaySession.broadcastMessages(sessionByGateway.values(), List.of(grants));
-            session.sendMessage(activation);
-        });
+        List<String> granted = modeled.stream()
+                .filter(station -> !isHandedOverTo(gateway, station))
+                .toList();
+        if (!granted.isEmpty()) {
+            sequencer.submitReport(new EntryContent.GrantOwner(gateway, granted));
+        }
+        broadcastGrants(modeled);
+        sequencer.runAfterCommit(() -> session.sendMessage(activation));
     }
 
     /** {@code upload} must have the current term and catalog. */
@@ -69,6 +109,13 @@ final class StationOwners {
         }
         session.addUncommittedBatch(frameBytes);
         sequencer.submitInput(decider -> decider.decideStreams(gateway, upload.batch(), upload.catalogId()));
+        List<String> handedOver = upload.batch().records().stream()
+                .filter(record -> record.content() instanceof StreamRecord.Handover)
+                .map(StreamRecord::station)
+                .toList();
+        if (!handedOver.isEmpty()) {
+            broadcastGrants(handedOver);
+        }
         InterlockState state = sequencer.getSpeculativeState();
         var committed = new ReplicaToGateway.StreamCommitted(
                 upload.uploadId(),
@@ -77,12 +124,29 @@ final class StationOwners {
         sequencer.runAfterCommit(() -> session.acknowledgeBatch(committed, frameBytes));
     }
 
+    private boolean isHandedOverTo(String gateway, String station) {
+        StationOwner owner = sequencer.getSpeculativeState().getOwnership().findOwner(station);
+        return owner != null && owner.handover() != null && owner.gateway().equals(gateway);
+    }
+
+    private void broadcastGrants(List<String> stations) {
+        OwnershipTable ownership = sequencer.getSpeculativeState().getOwnership();
+        ReplicaToGateway.Grants grants = createGrants(stations.stream()
+                .flatMap(station -> Stream.ofNullable(ownership.findOwner(station)))
+                .toList());
+        sequencer.runAfterCommit(() -> GatewaySession.broadcastMessages(sessionByGateway.values(), List.of(grants)));
+    }
+
     private ReplicaToGateway.Grants createGrants(List<StationOwner> owners) {
         return new ReplicaToGateway.Grants(
                 sequencer.getSpeculativeState().getIncarnation(),
                 owners.stream()
                         .map(owner -> new ReplicaToGateway.Grant(
-                                owner.station(), owner.gateway(), owner.epoch(), owner.contradictions()))
+                                owner.station(),
+                                owner.gateway(),
+                                owner.epoch(),
+                                owner.contradictions(),
+                                owner.handover()))
                         .toList());
     }
 }

@@ -50,11 +50,16 @@ final class FaultInjector {
     private final Map<String, Map<String, byte[]>> oldDiskByReplica = new HashMap<>();
     private SimulatedReplica damagedReplica;
     private boolean isStopped;
+    private int gatewayStopCount;
 
     FaultInjector(SimulatedCluster cluster) {
+        this(cluster, cluster.world.createRandom());
+    }
+
+    FaultInjector(SimulatedCluster cluster, RandomGenerator random) {
         this.cluster = cluster;
+        this.random = random;
         world = cluster.world;
-        random = world.createRandom();
         scheduleFault(pickElement(List.of(600, 2_000, 4_000)));
     }
 
@@ -80,12 +85,26 @@ final class FaultInjector {
         });
     }
 
+    private void restartGateway(String gateway) {
+        cluster.abortHandover(gateway);
+        cluster.startGateway(gateway);
+    }
+
     /** Changes the field just after a fault, so that a reading that wrongly stays known becomes a false one. */
     private void toggleSpareBreakers() {
         for (String station : SimulatedCluster.STATIONS) {
             if (random.nextBoolean()) {
                 cluster.moveDevice(station + ".SPARE", pickElement(List.of(ControlMessages.Indication.values())));
             }
+        }
+    }
+
+    /** With owners, every second stop is a planned one. */
+    private void endGateway(String gateway) {
+        if (cluster.hasOwners() && ++gatewayStopCount % 2 == 1) {
+            cluster.stopGateway(gateway, 1_500);
+        } else {
+            cluster.getGatewayProcess(gateway).kill();
         }
     }
 
@@ -130,8 +149,7 @@ final class FaultInjector {
                             var unused = replica.getService().transferLeadership(null);
                         },
                         () -> {});
-            case KILL_GATEWAY ->
-                applyFault(cluster.getGatewayProcess(gateway)::kill, () -> cluster.startGateway(gateway));
+            case KILL_GATEWAY -> applyFault(() -> endGateway(gateway), () -> restartGateway(gateway));
             case PAUSE_GATEWAY ->
                 applyFault(cluster.getGatewayProcess(gateway)::pause, cluster.getGatewayProcess(gateway)::resume);
             case ISOLATE_GATEWAY ->

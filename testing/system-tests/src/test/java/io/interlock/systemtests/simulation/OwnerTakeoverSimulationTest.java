@@ -1,5 +1,7 @@
 package io.interlock.systemtests.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
@@ -164,6 +166,47 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
         assertThat(getReading("A.Q8")).isEqualTo(Reading.CLOSED);
         assertThat(cluster.log.getState().getOwnership().findOwner("A").contradictions())
                 .isEmpty();
+    }
+
+    /** The stop falls before, between or after a trip and its reclose, which the cache shows 5 s later. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600, 1_200, 1_800, 2_400, 3_500})
+    void plannedHandoverSkipsTheQuarantineAndBelievesNoCache(int stopDelayMs) {
+        startCluster(OutstationBehavior.LAGGING_IMAGE, OutstationBehavior.STATION_WIDE_CACHE);
+        String stopped = getOwner();
+        cluster.world.schedule(MILLISECONDS.toNanos(stopDelayMs), () -> cluster.stopGateway(stopped, 5_000));
+        cluster.world.schedule(SECONDS.toNanos(1), () -> cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN));
+        cluster.world.schedule(
+                SECONDS.toNanos(3), () -> cluster.moveDevice(BREAKER, ControlMessages.Indication.CLOSED));
+
+        long unknownMs = 0;
+        for (int elapsedMs = 0; elapsedMs < 15_000; elapsedMs += 5) {
+            cluster.runForMs(5);
+            unknownMs += isFresh() ? 0 : 5;
+            assertThat(getReading(BREAKER)).isNotEqualTo(Reading.OPEN);
+        }
+
+        assertThat(getOwner()).isNotEqualTo(stopped);
+        assertThat(unknownMs).isLessThan(200);
+        assertThat(getReading(BREAKER)).isEqualTo(Reading.CLOSED);
+        assertThat(describeMovements(BREAKER)).containsExactly("OPEN UNCOMMANDED EVENT", "CLOSE UNCOMMANDED EVENT");
+    }
+
+    @Test
+    void handoverHasAQuarantineIfTheSuccessorHasReconnected() {
+        startCluster(OutstationBehavior.STATION_WIDE_CACHE);
+        String stopped = getOwner();
+        String successor = stopped.equals("g1") ? "g2" : "g1";
+        cluster.world.setRouteDelay(
+                (from, to) -> to.equals(successor) && !from.equals("A") ? MILLISECONDS.toNanos(300) : 0);
+        cluster.stopGateway(stopped, 5_000);
+        waitUntil(() -> getOwner().equals(successor));
+        assertThat(cluster.log.getState().getOwnership().findOwner("A").handover())
+                .isNotNull();
+
+        cluster.dropStationLinks("A", successor);
+
+        assertThat(waitUntil(this::isFresh)).isGreaterThan(5_000);
     }
 
     @Test

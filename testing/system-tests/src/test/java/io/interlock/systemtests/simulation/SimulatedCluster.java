@@ -68,6 +68,8 @@ final class SimulatedCluster {
     private final Set<String> foreignOperationIds = new HashSet<>();
     private final Map<String, Station> stationById = new HashMap<>();
     private final List<PromiseChecker> checkers = new ArrayList<>();
+    private final Map<String, Gateway> gatewayById = new HashMap<>();
+    private final Set<SimulatedProcess> stoppingProcesses = new HashSet<>();
     private final Map<String, SimulatedStorage> diskByGateway = new TreeMap<>();
     private final Map<String, SimulatedProcess> processByGateway = new TreeMap<>();
 
@@ -164,7 +166,7 @@ final class SimulatedCluster {
         Map<String, String> replicas = group.getReplicas().stream()
                 .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
         Network network = process.createNetwork(new Identity(Identity.Role.GATEWAY, gatewayId));
-        Gateway unused = new Gateway(
+        Gateway gateway = new Gateway(
                 new GatewayConfiguration(
                         gatewayId, Path.of(""), gatewayId + ":1", replicas, null, iec104.createConfiguration(), null),
                 new Gateway.Environment(
@@ -180,6 +182,31 @@ final class SimulatedCluster {
                                         getGatewayDisk(gatewayId),
                                         getGatewayDisk(gatewayId).createExecutor(process))
                                 : null));
+        gatewayById.put(gatewayId, gateway);
+    }
+
+    /** Hands the outstations over for at most {@code timeoutMs}, and then ends the process. */
+    void stopGateway(String gatewayId, long timeoutMs) {
+        SimulatedProcess process = getGatewayProcess(gatewayId);
+        Gateway gateway = gatewayById.get(gatewayId);
+        stoppingProcesses.add(process);
+        process.schedule(MILLISECONDS.toNanos(timeoutMs), process::kill);
+        process.schedulePeriodically(MILLISECONDS.toNanos(100), () -> {
+            if (gateway.advanceHandover()) {
+                process.kill();
+            }
+        });
+    }
+
+    /** Ends the gateway now if it is about to stop. */
+    void abortHandover(String gatewayId) {
+        if (stoppingProcesses.remove(getGatewayProcess(gatewayId))) {
+            getGatewayProcess(gatewayId).kill();
+        }
+    }
+
+    boolean hasOwners() {
+        return iec104.hasOwners();
     }
 
     private Instant getWallTime() {

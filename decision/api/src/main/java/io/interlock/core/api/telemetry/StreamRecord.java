@@ -23,6 +23,7 @@ public record StreamRecord(String station, long streamId, Content content) {
         @JsonSubTypes.Type(value = Started.class, name = "started"),
         @JsonSubTypes.Type(value = Gap.class, name = "gap"),
         @JsonSubTypes.Type(value = Ended.class, name = "ended"),
+        @JsonSubTypes.Type(value = Handover.class, name = "handover"),
         @JsonSubTypes.Type(value = SwitchEvent.class, name = "event"),
         @JsonSubTypes.Type(value = FullReadings.class, name = "fullReadings"),
         @JsonSubTypes.Type(value = ChangedReading.class, name = "reading"),
@@ -32,14 +33,29 @@ public record StreamRecord(String station, long streamId, Content content) {
     })
     public sealed interface Content {}
 
-    /** The first record. The station is unknown until {@link FullReadings} follow. */
-    public record Started(long incarnation, long ownerEpoch, long maxCommandDelayMs) implements Content {}
+    /**
+     * The first record. The station is unknown until {@link FullReadings} follow.
+     *
+     * @param isContinuous true if it follows a {@link Handover} without a loss of events
+     */
+    public record Started(long incarnation, long ownerEpoch, long maxCommandDelayMs, boolean isContinuous)
+            implements Content {}
 
     /** Events may be lost, so the station is unknown until the next {@link FullReadings}. */
     public record Gap() implements Content {}
 
     /** The connection has closed, and can carry no command. The readings remain as old as their watermark. */
     public record Ended() implements Content {}
+
+    /**
+     * The last record before a planned stop, which grants the station to {@code successor} without a gap. The outstation has answered
+     * a poll on this connection after the successor opened the one with {@code connectionEpoch}, and keeps all later events for that.
+     */
+    public record Handover(String successor, long connectionEpoch, List<RetainedEvent> retainedEvents)
+            implements Content {}
+
+    /** An event that replies from a cache may still contradict. {@code rawValue} is encoded as in {@link ObjectEvent}. */
+    public record RetainedEvent(String point, int contactIndex, int rawValue) {}
 
     /**
      * An event has shown an end position. It can be a movement, but is never a reading.

@@ -50,7 +50,8 @@ public final class StreamApplier {
                     grant.gateway(),
                     transaction.getVersion(),
                     null,
-                    previous == null ? List.of() : previous.contradictions()));
+                    previous == null ? List.of() : previous.contradictions(),
+                    null));
             endStreamWithGap(station);
         }
     }
@@ -85,7 +86,12 @@ public final class StreamApplier {
                     && started.ownerEpoch() == owner.epoch()
                     && started.incarnation() == incarnation) {
                 table.storeOwner(owner.withStream(new StationOwner.CurrentStream(runId, record.streamId())));
-                applyGap(owner.station());
+                boolean isContinuous = started.isContinuous()
+                        && owner.handover() != null
+                        && owner.handover().connectionEpoch() == record.streamId();
+                if (!isContinuous) {
+                    applyGap(owner.station());
+                }
                 writer.startStream(owner.station(), record.streamId(), started.maxCommandDelayMs());
             }
         } else if (record.content() instanceof StreamRecord.SwitchEvent event) {
@@ -108,6 +114,7 @@ public final class StreamApplier {
                 table.storeOwner(owner.withStream(null));
                 writer.endStream(station);
             }
+            case StreamRecord.Handover handover -> applyHandover(owner, handover);
             case StreamRecord.FullReadings full ->
                 writer.applyFullReadings(
                         station,
@@ -132,6 +139,21 @@ public final class StreamApplier {
             }
             default -> {}
         }
+    }
+
+    /** The station is unknown until the successor's first poll, but keeps its releases. */
+    private void applyHandover(StationOwner owner, StreamRecord.Handover handover) {
+        String station = owner.station();
+        int pointCount = model.getStationPoints(model.getStations().requireIndex(station))
+                .size();
+        if (writer.hasReadings(station) && handover.retainedEvents().size() <= MAX_CONTACTS * pointCount) {
+            table.storeOwner(new StationOwner(
+                    station, handover.successor(), transaction.getVersion(), null, owner.contradictions(), handover));
+            writer.applyGap(station);
+        } else {
+            table.storeOwner(owner.withStream(null));
+        }
+        writer.endStream(station);
     }
 
     /** Only a restore or a damaged write-ahead log loses records, so this scan is rare. */

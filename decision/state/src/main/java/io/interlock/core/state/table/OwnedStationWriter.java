@@ -43,6 +43,10 @@ public final class OwnedStationWriter {
         }
     }
 
+    public boolean hasReadings(String stationId) {
+        return stations.getStream(model.getStations().requireIndex(stationId)).isContiguous();
+    }
+
     /** Commands can be delivered once the stream has a watermark. */
     public void startStream(String stationId, long streamId, long maxCommandDelayMs) {
         int station = model.getStations().requireIndex(stationId);
