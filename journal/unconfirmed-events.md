@@ -50,7 +50,10 @@ Only the chosen option was built. A cache only advances, so an agreeing reply pr
 before: the last confirmed value, or that of a replaced event. An adopted event on a new connection has an unknown history, and counts as well.
 A retained event that is not shared ends when the other gateway reports another value, because an RTU with a shared queue may never send it here.
 
-**Test.** `Iec104ExecutionTest.neverReadsATripFromTheCacheAfterItsReclose`, without a fault and with three.
+The first fix forgot that history when a later event replaced an adopted one, or when a reply contradicted an event that had been agreed with.
+A random run then read OPEN from the cache after two takeovers. The doubt now passes from event to event until a late enough poll agrees.
+
+**Tests.** `Iec104ExecutionTest.neverReadsATripFromTheCacheAfterItsReclose`, without a fault and with three, and `neverReadsASecondTripFromTheCacheAfterTwoTakeovers`.
 
 ## Remaining limits
 

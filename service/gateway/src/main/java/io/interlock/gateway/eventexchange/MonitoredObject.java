@@ -128,8 +128,14 @@ final class MonitoredObject implements ObjectListener {
 
     /** Returns true if a cache can hold {@code replyValue} from before the latest event, as after a trip and a reclose. */
     private boolean mayPrecedeLatestEvent(int replyValue) {
+        // The events that an earlier connection has received are unknown, apart from the last one.
+        boolean followsOtherConnection =
+                confirmedValue == null || station.getSettings().usesSingleActiveConnection();
+        if (latestEvent.isCacheUnexplained() || (followsOtherConnection && latestEvent.hasAdoptedHistory())) {
+            return true;
+        }
         if (confirmedValue == null) {
-            return latestEvent.isAdopted() || latestEvent.hasReplacedValue(value -> true);
+            return latestEvent.hasReplacedValue(value -> true);
         }
         return isEquivalent(confirmedValue, replyValue)
                 || latestEvent.hasReplacedValue(value -> isEquivalent(value, replyValue));

@@ -16,6 +16,11 @@ final class UnconfirmedEvent {
     /** The values of this gateway's earlier changes that a cache may have yet to show. */
     private final IntList replacedValues = new IntArrayList(0);
 
+    private boolean hasReplacedAdoptedEvent;
+
+    /** True from a reply that may have agreed by coincidence until a late enough one, also for the events in between. */
+    private boolean isCacheUnexplained;
+
     private long arrivalNs;
     private boolean hasAgreeingReply;
     private boolean isPresent;
@@ -75,6 +80,7 @@ final class UnconfirmedEvent {
         if (isPresent && isChange && !isAdopted && replacedValues.size() < MAX_REPLACED_VALUES) {
             replacedValues.add(rawValue);
         }
+        hasReplacedAdoptedEvent |= isChange() && isAdopted;
         arrivalNs = nowNs;
         hasAgreeingReply = false;
         isChange = newIsChange;
@@ -94,6 +100,15 @@ final class UnconfirmedEvent {
         return hasAgreeingReply;
     }
 
+    /** Returns true if this event, or a change that it has replaced, comes from another gateway. */
+    boolean hasAdoptedHistory() {
+        return isAdopted || hasReplacedAdoptedEvent;
+    }
+
+    boolean isCacheUnexplained() {
+        return isCacheUnexplained;
+    }
+
     /** Returns true if this event has replaced a change with a value that {@code isEqual} accepts, or too many to tell. */
     boolean hasReplacedValue(IntPredicate isEqual) {
         return replacedValues.size() == MAX_REPLACED_VALUES
@@ -105,12 +120,14 @@ final class UnconfirmedEvent {
         isChange = mayBeCoincidental;
         isContradicted = false;
         hasAgreeingReply = true;
+        isCacheUnexplained = mayBeCoincidental;
         if (!mayBeCoincidental) {
-            replacedValues.clear();
+            clearHistory();
         }
     }
 
     void recordContradiction(long nowNs) {
+        isCacheUnexplained |= hasAgreeingReply;
         if (!isContradicted) {
             isContradicted = true;
             contradictedSinceNs = nowNs;
@@ -143,8 +160,14 @@ final class UnconfirmedEvent {
     }
 
     void discardEvent() {
-        replacedValues.clear();
+        clearHistory();
         isPresent = false;
         isContradicted = false;
+    }
+
+    private void clearHistory() {
+        replacedValues.clear();
+        hasReplacedAdoptedEvent = false;
+        isCacheUnexplained = false;
     }
 }

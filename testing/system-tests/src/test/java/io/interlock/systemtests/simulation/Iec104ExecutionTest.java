@@ -20,6 +20,7 @@ import io.interlock.simulator.iec104.OutstationBehavior;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,29 @@ class Iec104ExecutionTest {
                 .containsExactly(Action.OPEN, Action.CLOSE);
         assertThat(cluster.log.getState().getSupervision().listUnconfirmedEvidence())
                 .isEmpty();
+    }
+
+    /** The cache shows the first trip when the successor gets the second one, and then the first reclose when it gets the second. */
+    @Test
+    void neverReadsASecondTripFromTheCacheAfterTwoTakeovers() {
+        startCluster(OutstationBehavior.LAGGING_IMAGE, OutstationBehavior.STATION_WIDE_CACHE);
+        cluster.runForMs(6_000);
+        for (long closedMs : List.of(3_200L, 700L)) {
+            cluster.moveDevice("A.FEEDER", ControlMessages.Indication.OPEN);
+            cluster.runForMs(2_000);
+            cluster.moveDevice("A.FEEDER", ControlMessages.Indication.CLOSED);
+            cluster.runForMs(closedMs);
+            String failed = getLink().activeGateway();
+            cluster.getGatewayProcess(failed).kill();
+            cluster.startGateway(failed);
+            cluster.runForMs(600);
+        }
+
+        for (int step = 0; step < 1_000; step++) {
+            cluster.runForMs(10);
+            assertThat(getReading("A.FEEDER")).isNotEqualTo(Reading.OPEN);
+        }
+        assertThat(getReading("A.FEEDER")).isEqualTo(Reading.CLOSED);
     }
 
     @Test
