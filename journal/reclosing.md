@@ -48,6 +48,11 @@ onto a hold raised no alarm. Alarms now take the breaker as it reads, and a hold
 
 Single trips cost 4 to 7% more steps, and almost no refusals. The 32 s after a blackout, which are 1,920 of the requests, are expensive: 36 to 38% more refusals
 over the run, and 2.6 to 2.7 times the steps. With 1,000 permits, 33 of 645 openings were blocked instead of 5 of 617. That mode is harsher than a real blackout, since its
-permits and holds exist before the trips. It is the next case for the prover.
+permits and holds exist before the trips.
+
+**Open: a blackout at 4,200 stations.** With 3,000 permits, 2,000 holds and 6,000 requests, `AUTO_RECLOSE` took 1,134 steps on average against 971 for `READINGS`, with the same
+number of refusals. `BLACKOUT` did not finish within 170 s. Checks took 61% of its samples, against 15% with single trips. A third of that was
+`RecloseCheck.findViolations`, and a quarter the searches for regions, which pass every breaker that may reclose. Not tried: one lemma on the widest view, that
+the close loads no traveling disconnector, before `RecloseCheck` searches any region.
 
 The import of the French grid gives 30 s to 12,450 of its 32,963 breakers.
