@@ -64,6 +64,26 @@ class FastTakeoverTest {
         assertThat(cluster.history.getLeaderCount()).isEqualTo(leaderCount);
     }
 
+    @Test
+    void replacesASlowLeaderAlthoughTheTimeoutCoversEachOfItsPauses() {
+        SimulatedLogCluster cluster = startCluster(1, 3);
+        SimulatedLogMember slow = cluster.listFollowers().getFirst();
+        for (int i = 0; i < 2; i++) {
+            cluster.pauseReplica(slow, 30);
+            cluster.runForMs(200);
+        }
+        cluster.awaitSuccess(cluster.getLeader().log.transferLeadershipTo(slow.id));
+        cluster.runForMs(100);
+        assertThat(cluster.getLeader()).isSameAs(slow);
+
+        for (int i = 0; i < 6; i++) {
+            cluster.pauseReplica(slow, 27);
+            cluster.runForMs(30);
+        }
+
+        assertThat(cluster.getLeader()).isNotSameAs(slow);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void electsOnlyOnceForEachLongStallOfTheLeader(int replicaCount) {

@@ -4,7 +4,6 @@ import io.interlock.replication.model.MemberId;
 import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
-import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.peer.Peer;
@@ -12,6 +11,7 @@ import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -25,8 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects the loss of the leader and runs campaigns. Every eligible replica starts a pre-vote as soon as it loses the
- * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id. A replica that has joined a
- * running cluster later than another starts later, because its code is not compiled yet.
+ * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id.
  *
  * <p>An election takes at most two round trips. The pre-vote request of an outranked replica counts as its grant, which
  * saves half of one. Among three voters, that replica also votes without being asked, which saves another half.
@@ -38,6 +37,8 @@ final class Elections {
     private final RaftCore raft;
     private final GroupCommitLog durableLog;
     private final Quorums quorums;
+    private final EarlyVoter earlyVoter;
+    private final JoinDelay joinDelay;
     private final RandomGenerator random;
     private final BooleanSupplier isLeaderTimeoutExtended;
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
@@ -45,6 +46,9 @@ final class Elections {
 
     /** The latest pre-vote request of each peer since the last contact with a leader. */
     private final Map<Peer, RequestVote> preVoteByPeer = new LinkedHashMap<>();
+    /** The peers that have asked for a pre-vote, and have not answered one of this replica since. */
+    private final Set<Peer> rivals = new HashSet<>();
+
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
 
@@ -57,11 +61,9 @@ final class Elections {
     private boolean isLate;
 
     private int lostLeaderTerm;
-    private @Nullable EarlyVote unsentEarlyVote;
     private boolean isLeaderImpaired;
     private long silentLeaderTicks;
     private long leaderlessTicks;
-    private int recentJoinTicks;
     private int candidacyDelayTicks;
     private int remainingDiscoveryTicks;
     private int backoffTicks;
@@ -93,14 +95,15 @@ final class Elections {
         this.raft = raft;
         this.durableLog = durableLog;
         this.quorums = quorums;
+        this.earlyVoter = new EarlyVoter(raft, durableLog, quorums);
+        this.joinDelay = new JoinDelay(quorums);
         this.random = random;
         this.isLeaderTimeoutExtended = isLeaderTimeoutExtended;
     }
 
     void onTick() {
         remainingDiscoveryTicks = Math.max(0, remainingDiscoveryTicks - 1);
-        boolean isJoining = quorums.isSelfSuspect() && quorums.isTrustedMajority(Peer::isResponsive);
-        recentJoinTicks = isJoining ? Ticks.RECENT_JOIN_PERIOD : Math.max(0, recentJoinTicks - 1);
+        joinDelay.onTick();
         if (raft.isLeader()) {
             onLeaderContact();
         } else if (raft.getLeader() != null) {
@@ -127,18 +130,17 @@ final class Elections {
     }
 
     int getRecentJoinTicks() {
-        return recentJoinTicks;
+        return joinDelay.getRecentJoinTicks();
     }
 
-    /** Returns the term for heartbeats. One that overtook an early vote would make its candidate a follower in that term. */
     int getAnnouncedTerm() {
-        int term = raft.getTerm();
-        return unsentEarlyVote != null && unsentEarlyVote.term() == term && raft.getLeader() == null ? term - 1 : term;
+        return earlyVoter.getAnnouncedTerm();
     }
 
     void onLeaderContact() {
         preVoteByPeer.clear();
         candidacyTermByPeer.clear();
+        rivals.clear();
         isLeaderImpaired = false;
         campaign = null;
         silentLeaderTicks = 0;
@@ -151,7 +153,7 @@ final class Elections {
         MemberId leader = raft.getLeader();
         raft.becomeFollower(raft.getTerm());
         lostLeaderTerm = raft.getTerm();
-        candidacyDelayTicks = computeCandidacyDelayTicks(leader);
+        candidacyDelayTicks = joinDelay.computeDelayTicks(leader);
         // These count as no grants, because their senders may support another candidate by now.
         Map<Peer, RequestVote> earlierRequests = new LinkedHashMap<>(preVoteByPeer);
         preVoteByPeer.clear();
@@ -164,18 +166,6 @@ final class Elections {
             }
         });
         LOGGER.info("{} lost the leader {}: {}", raft.getSelf(), leader, reason);
-    }
-
-    /** The delay is relative to the survivor that has run longest, so that one of them has none. */
-    private int computeCandidacyDelayTicks(@Nullable MemberId lostLeader) {
-        int minJoinTicks = recentJoinTicks;
-        for (Peer voter : quorums.listConnectedVoters()) {
-            TakeoverState takeover = voter.getState().takeover();
-            if (!voter.getMemberId().equals(lostLeader) && voter.hasRecentInput()) {
-                minJoinTicks = Math.min(minJoinTicks, takeover == null ? 0 : takeover.recentJoinTicks());
-            }
-        }
-        return Math.ceilDiv(Ticks.RECENT_JOIN_DELAY * (recentJoinTicks - minJoinTicks), Ticks.RECENT_JOIN_PERIOD);
     }
 
     /** Another replica has started an election, or has won one. */
@@ -218,8 +208,8 @@ final class Elections {
         }
         if (vote.isPreVote()) {
             candidate.sendMessage(vote);
-            if (vote.isGranted() && canVoteEarly(candidate, request)) {
-                voteEarly(candidate, request);
+            if (vote.isGranted() && raft.getTerm() == lostLeaderTerm && leaderlessTicks < Ticks.ELECTION_TIMEOUT) {
+                earlyVoter.voteIfAllowed(candidate, request);
             }
         } else {
             durableLog.runWhenDurable(() -> candidate.sendMessage(vote));
@@ -229,6 +219,8 @@ final class Elections {
     private void recordPreVoteRequest(Peer candidate, RequestVote request) {
         preVoteByPeer.keySet().removeIf(peer -> !peer.isOpen());
         preVoteByPeer.put(candidate, request);
+        rivals.removeIf(peer -> !peer.isOpen());
+        rivals.add(candidate);
         if (request.term() > raft.getTerm()
                 && raft.getLeader() == null
                 && !raft.isCandidate()
@@ -245,30 +237,6 @@ final class Elections {
         }
         backoffTicks = 0;
         requestPreVotes();
-    }
-
-    /** This replica and the candidate are a majority that has lost the leader. More voters could split their votes. */
-    private boolean canVoteEarly(Peer candidate, RequestVote request) {
-        return raft.getMembership().voters().size() == 3
-                && raft.getMembershipIndex() <= raft.getCommitIndex()
-                && raft.isVoter()
-                && raft.getTerm() == lostLeaderTerm
-                && request.term() == lostLeaderTerm + 1
-                && leaderlessTicks < Ticks.ELECTION_TIMEOUT
-                && candidate.getState().supportsFastTakeover()
-                && quorums.isTrustedMajority(candidate::equals);
-    }
-
-    private void voteEarly(Peer candidate, RequestVote preVote) {
-        RequestVote request = new RequestVote(VoteKind.VOTE, preVote.term(), preVote.lastIndex(), preVote.lastTerm());
-        if (raft.handleVoteRequest(candidate.getMemberId(), request).isGranted()) {
-            EarlyVote vote = new EarlyVote(request.term(), raft.getMinCandidatePosition());
-            unsentEarlyVote = vote;
-            durableLog.runWhenDurable(() -> {
-                unsentEarlyVote = null;
-                candidate.sendMessage(vote);
-            });
-        }
     }
 
     /** The voter has left this term, so the candidacy starts even if this replica hears its leader again. */
@@ -288,6 +256,9 @@ final class Elections {
     }
 
     void onVote(Peer voter, Vote vote) {
+        if (vote.isPreVote()) {
+            rivals.remove(voter);
+        }
         RequestVote request = campaign;
         if (request == null
                 || vote.term() != request.term()
@@ -398,7 +369,7 @@ final class Elections {
     }
 
     private void advanceCampaign(RequestVote request) {
-        if (!request.equals(campaign) || !(quorums.isQuorum(grantingVoters::contains) || outranksAllVoters(request))) {
+        if (!request.equals(campaign) || !(hasGrantQuorum(request) || outranksAllVoters(request))) {
             return;
         }
         if (request.kind() == VoteKind.PRE_VOTE) {
@@ -409,6 +380,14 @@ final class Elections {
             raft.countVotes(grantingVoters.stream().map(Peer::getMemberId).toList());
             campaign = null;
         }
+    }
+
+    /** A rival that has not answered may have become a candidate, on earlier grants of the same voters. */
+    private boolean hasGrantQuorum(RequestVote request) {
+        boolean awaitsRival = request.kind() == VoteKind.PRE_VOTE
+                && leaderlessTicks < Ticks.ELECTION_TIMEOUT
+                && rivals.stream().anyMatch(rival -> rival.hasRecentInput() && !grantingVoters.contains(rival));
+        return !awaitsRival && quorums.isQuorum(grantingVoters::contains);
     }
 
     /** Returns whether every voter that can campaign, and a majority, has lost the leader and would grant {@code request}. */

@@ -221,7 +221,16 @@ public final class Peer {
             silence.restartObservation();
         } else {
             silence.onFastTick();
-            sendControlFrame(new PeerFrame.Keepalive());
+            sendKeepalive();
+        }
+    }
+
+    /** On the control connection, every lost keepalive would stall the entries and votes behind it. */
+    private void sendKeepalive() {
+        Connection connection =
+                sendConnections.getOrDefault(PeerFrame.Channel.BULK, sendConnections.get(PeerFrame.Channel.CONTROL));
+        if (connection != null && connection.isWritable()) {
+            connection.send(PeerFrame.encodeFrame(new PeerFrame.Keepalive()));
         }
     }
 

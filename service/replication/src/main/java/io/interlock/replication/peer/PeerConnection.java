@@ -60,6 +60,7 @@ final class PeerConnection implements ConnectionHandler {
         onReadable();
         PeerFrame frame = PeerFrame.decodeFrame(bytes);
         if (frame instanceof PeerFrame.Hello
+                || frame instanceof PeerFrame.Keepalive
                 || channel != PeerFrame.Channel.CONTROL
                 || requirePeer().acceptOriginal()) {
             handleFrame(frame);

@@ -38,7 +38,7 @@ sealed interface PeerFrame {
             boolean replacesHost)
             implements PeerFrame {}
 
-    /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
+    /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos and keepalives, on the bulk channel. */
     record Copy(long sequence, byte[] frame) implements PeerFrame {}
 
     /** Shows only that the sender runs. Release 4.0.0 closes the connection at this frame. */

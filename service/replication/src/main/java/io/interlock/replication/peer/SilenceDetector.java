@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Detects a silent peer within a fraction of {@code leaderTimeoutMs}, from its keepalives. The timeout backs off to cover
  * the second longest gap that ended in the last minute, so the pauses of a busy host or a lossy link stop causing
- * elections, and one outlier does not slow the next takeover. All times are fast ticks; see journal/leader-takeover.md.
+ * elections, and one outlier does not slow the next takeover. A peer that is silent most of the time gets no backoff. All times are fast ticks; see journal/leader-takeover.md.
  */
 final class SilenceDetector {
     /** By length, the end of the last gap that was at least that long. */
@@ -13,6 +13,11 @@ final class SilenceDetector {
 
     private final long[] previousGapEndTicks = new long[Ticks.MAX_SILENCE_FAST_TICKS];
     private long tickCount;
+    private long observationEndTick;
+
+    /** The recent excess of ticks without a keepalive over those with one. */
+    private int missedTickExcess;
+
     private int silentTicks;
 
     SilenceDetector() {
@@ -21,7 +26,8 @@ final class SilenceDetector {
 
     /** Uses the longest timeout until the peer has been observed for {@link Ticks#GAP_OBSERVATION_FAST_TICKS}. */
     void restartObservation() {
-        long endTick = tickCount + Ticks.GAP_OBSERVATION_FAST_TICKS - Ticks.GAP_WINDOW_FAST_TICKS;
+        observationEndTick = tickCount + Ticks.GAP_OBSERVATION_FAST_TICKS;
+        long endTick = observationEndTick - Ticks.GAP_WINDOW_FAST_TICKS;
         Arrays.fill(lastGapEndTicks, endTick);
         Arrays.fill(previousGapEndTicks, endTick);
         silentTicks = 0;
@@ -29,6 +35,7 @@ final class SilenceDetector {
 
     void onFastTick() {
         tickCount++;
+        missedTickExcess = Math.clamp(missedTickExcess + (silentTicks > 0 ? 1 : -1), 0, Ticks.SLOW_PEER_FAST_TICKS);
         silentTicks++;
     }
 
@@ -52,6 +59,9 @@ final class SilenceDetector {
     }
 
     int computeTimeoutTicks() {
+        if (missedTickExcess == Ticks.SLOW_PEER_FAST_TICKS && tickCount >= observationEndTick) {
+            return Ticks.MIN_SILENCE_FAST_TICKS;
+        }
         int gapTicks = Ticks.MAX_SILENCE_FAST_TICKS - 1;
         while (gapTicks > 0 && tickCount - previousGapEndTicks[gapTicks] >= Ticks.GAP_WINDOW_FAST_TICKS) {
             gapTicks--;

@@ -1,0 +1,38 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.peer.Ticks;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a replica that has recently joined a running cluster campaign later, because its code is not compiled yet. */
+final class JoinDelay {
+    private final Quorums quorums;
+    private int recentJoinTicks;
+
+    JoinDelay(Quorums quorums) {
+        this.quorums = quorums;
+    }
+
+    void onTick() {
+        boolean isJoining = quorums.isSelfSuspect() && quorums.isTrustedMajority(Peer::isResponsive);
+        recentJoinTicks = isJoining ? Ticks.RECENT_JOIN_PERIOD : Math.max(0, recentJoinTicks - 1);
+    }
+
+    int getRecentJoinTicks() {
+        return recentJoinTicks;
+    }
+
+    /** The delay is relative to the survivor that has run longest, so that one of them has none. */
+    int computeDelayTicks(@Nullable MemberId lostLeader) {
+        int minJoinTicks = recentJoinTicks;
+        for (Peer voter : quorums.listConnectedVoters()) {
+            TakeoverState takeover = voter.getState().takeover();
+            if (!voter.getMemberId().equals(lostLeader) && voter.hasRecentInput()) {
+                minJoinTicks = Math.min(minJoinTicks, takeover == null ? 0 : takeover.recentJoinTicks());
+            }
+        }
+        return Math.ceilDiv(Ticks.RECENT_JOIN_DELAY * (recentJoinTicks - minJoinTicks), Ticks.RECENT_JOIN_PERIOD);
+    }
+}
