@@ -411,7 +411,9 @@ final class Elections {
     /** Gives an election time to finish. The time doubles with each failed one, which adapts to slow disks. */
     private void startBackoff(VoteKind kind) {
         int maxTicks = Ticks.ELECTION_TIMEOUT << backoffExponent;
-        backoffTicks = random.nextInt(maxTicks / 2, maxTicks + 1);
+        // A real vote that needs one retransmission between sites arrives after half of the time.
+        int minTicks = kind == VoteKind.PRE_VOTE ? maxTicks / 2 : maxTicks * 3 / 4;
+        backoffTicks = random.nextInt(minTicks, maxTicks + 1);
         if (kind != VoteKind.PRE_VOTE) {
             backoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);
         }
