@@ -8,6 +8,7 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
@@ -20,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +76,19 @@ final class PermitIndex {
             devices.addAll(IntList.of(state.listOutstandingDevices()));
         }
         changeCount = state.getChangeCount();
-        if (latestTripVersion != state.getRecentTrips().getLatestTripVersion()) {
-            latestTripVersion = state.getRecentTrips().getLatestTripVersion();
+        RecentTrips trips = state.getRecentTrips();
+        if (latestTripVersion < trips.getLatestTripVersion()) {
             devices.addAll(devicesBeforeFirstTrip);
+        } else if (latestTripVersion > trips.getLatestTripVersion()) {
+            // The state has moved to a version before a first trip, or its trips have ended.
+            devices.addAll(trips.getDisconnectors(OutstandingCommand.Phase.DISPATCHED));
+            devices.addAll(trips.getDisconnectors(OutstandingCommand.Phase.OVERDUE));
         }
-        devices.forEach(this::updateDevice);
+        latestTripVersion = trips.getLatestTripVersion();
+        // Neighbors share their cache lines in the model and the state.
+        int[] sortedDevices = devices.toIntArray();
+        Arrays.sort(sortedDevices);
+        IntList.of(sortedDevices).forEach(this::updateDevice);
         checker.traversal().getMeter().addSteps((long) STEPS_PER_DEVICE * devices.size());
         for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
             int device = renewalQueue.removeFirstInt();

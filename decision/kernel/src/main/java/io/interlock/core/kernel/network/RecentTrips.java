@@ -79,7 +79,7 @@ public final class RecentTrips {
     }
 
     /** Returns the disconnectors with a command in {@code phase}, which must not be ISSUED, in ascending order. */
-    private IntList getDisconnectors(Phase phase) {
+    public IntList getDisconnectors(Phase phase) {
         return getDisconnectorSet(phase).listElements();
     }
 
