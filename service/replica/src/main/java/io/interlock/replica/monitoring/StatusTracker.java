@@ -39,6 +39,7 @@ public final class StatusTracker implements CommitListener {
     private final LogTimeBounds bounds;
     private final PeerLevels peerLevels;
     private final ReplicaMetrics metrics;
+    private final long startNs;
 
     private volatile StateAge stateAge = new StateAge(0, 0, 0, null);
     private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
@@ -79,6 +80,7 @@ public final class StatusTracker implements CommitListener {
         this.bounds = bounds;
         this.peerLevels = peerLevels;
         this.metrics = metrics;
+        startNs = environment.stateLoop().getMonotonicTimeNs();
         registerGauges();
     }
 
@@ -142,7 +144,11 @@ public final class StatusTracker implements CommitListener {
             createdNs = nowNs - MILLISECONDS.toNanos(Math.max(0, logTimeMs.getAsLong() - state.logTimeMs()));
         }
         stateAge = new StateAge(state.version(), state.logTimeMs(), state.permitCount(), createdNs);
-        if (fieldSummary.freshStationCount() == 0 && hasRecentState()) {
+        // An entry from before the start of this process can be recent, and show an outage that has ended since.
+        if (fieldSummary.freshStationCount() == 0
+                && hasRecentState()
+                && createdNs != null
+                && createdNs - startNs >= 0) {
             hasSeenOutage = true;
         }
     }
