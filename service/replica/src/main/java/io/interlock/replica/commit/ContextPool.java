@@ -43,7 +43,7 @@ public final class ContextPool {
      * than {@code minCount}. It does nothing while an update is running.
      */
     public void refreshOldest(int minCount, Supplier<StateVersion> versionSupplier, Executor executor) {
-        if (isRefreshing.compareAndSet(false, true)) {
+        if ((minCount > 0 || hasIdleContext()) && isRefreshing.compareAndSet(false, true)) {
             executor.execute(() -> {
                 try {
                     InterlockState context = lendOldest(minCount);
@@ -85,6 +85,10 @@ public final class ContextPool {
         } finally {
             returnContext(context, isIntact);
         }
+    }
+
+    private synchronized boolean hasIdleContext() {
+        return !idleContexts.isEmpty();
     }
 
     private synchronized InterlockState lendNewest() {

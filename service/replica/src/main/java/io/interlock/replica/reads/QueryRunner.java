@@ -50,7 +50,7 @@ public final class QueryRunner {
                 context.environment().history(), context.environment().models());
     }
 
-    /** Keeps a preview from having to build or catch up a permit index. Runs on the thread of the committed state. */
+    /** Keeps the permit indexes current for previews, once queries have created contexts. Runs on the thread of the committed state. */
     private void maintainContexts(AppliedEntry applied) {
         if (applied.effects().modelChanged()) {
             // They would otherwise take the spare contexts of the workers.
@@ -61,7 +61,7 @@ public final class QueryRunner {
                 && statusTracker.hasRecentState()) {
             lastRefreshLogTimeMs = logTimeMs;
             contexts.refreshOldest(
-                    1,
+                    0,
                     context.committed()::getAppliedVersion,
                     context.environment().backgroundExecutor());
         }
