@@ -84,8 +84,11 @@ final class JvmOptions {
     /** With half of this, pauses take a fifth of the time of a saturated leader. See journal/capacity.md. */
     private static final int SMALL_MODEL_YOUNG_GENERATION_MB = 190;
 
-    /** A model survives while it is compiled, so a pause copies most of a young generation that the model can fill. */
-    private static final int LARGE_MODEL_YOUNG_GENERATION_MB = 64;
+    /**
+     * A model survives while it is compiled, so a pause copies most of a young generation that the model can fill. With
+     * twice this size, that pause costs the leadership. With half, pauses take 6% of the time. See journal/time-breakdown.md.
+     */
+    private static final int LARGE_MODEL_YOUNG_GENERATION_MB = 128;
 
     private static final int SMALL_MODEL_HEAP_RESERVE_MB = 128;
 

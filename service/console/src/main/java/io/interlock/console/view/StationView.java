@@ -71,7 +71,9 @@ public final class StationView {
     /** Returns null unless the switch {@code device} is open after a trip. */
     static @Nullable OpenSwitch findTrip(InterlockState state, int device) {
         OpenSwitch open =
-                state.getTopology().getReading(device) == Reading.CLOSED ? null : state.findOpenSwitch(device);
+                state.getTopology().getReading(device) == Reading.CLOSED || state.findLastMovement(device) == null
+                        ? null
+                        : state.findOpenSwitch(device);
         return open != null && open.cause() == OpenSwitch.Cause.TRIPPED ? open : null;
     }
 

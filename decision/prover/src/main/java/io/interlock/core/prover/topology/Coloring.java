@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.SectionColor;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorldSet;
-import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.GridModel;
 import java.util.Arrays;
@@ -36,14 +33,16 @@ public final class Coloring extends ColorEvidence {
 
     private Coloring(NetworkState state) {
         model = state.getModel();
-        WorldSet worlds = new WorldSet(new Facts(state));
+        OverlayGraph graph = new OverlayGraph(state);
         Map<Frame, ComponentLabels> labelsByFrame = new HashMap<>();
         for (ColorFact fact : EnumSet.complementOf(EnumSet.of(ColorFact.IS_SUPPLIED))) {
             Frame frame = fact.getFrame();
             Extent extent = new Extent(
-                    labelsByFrame.computeIfAbsent(frame, key -> new ComponentLabels(state, key)), new BitSet());
+                    labelsByFrame.computeIfAbsent(
+                            frame, key -> new ComponentLabels(model, edge -> graph.hasEdge(fact.edges, edge))),
+                    new BitSet());
             for (int node = 0; node < model.getNodes().size(); node++) {
-                if (worlds.hasFeature(frame, node, fact.features, Truth.TRUE)) {
+                if (graph.hasFeature(fact, node)) {
                     extent.components().set(extent.labels().getLabel(node));
                 }
             }

@@ -6,6 +6,7 @@ import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -23,9 +24,14 @@ public final class ComponentLabels {
 
     /** No edge counts that {@code isExcludedEdge}. */
     public ComponentLabels(NetworkState state, Frame frame, IntPredicate isExcludedEdge) {
-        WorldSet worlds = new WorldSet(new Facts(state));
-        Adjacency adjacency = state.getModel().getAdjacency();
-        labels = new int[state.getModel().getNodes().size()];
+        this(
+                state.getModel(),
+                selectEdges(new WorldSet(new Facts(state)), frame).and(isExcludedEdge.negate()));
+    }
+
+    ComponentLabels(GridModel model, IntPredicate isEdge) {
+        Adjacency adjacency = model.getAdjacency();
+        labels = new int[model.getNodes().size()];
         Arrays.fill(labels, IdIndex.ABSENT);
         IntArrayList stack = new IntArrayList();
         for (int start = 0; start < labels.length; start++) {
@@ -37,15 +43,17 @@ public final class ComponentLabels {
                 int node = stack.popInt();
                 for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                     int target = adjacency.getTarget(edge);
-                    if (labels[target] == IdIndex.ABSENT
-                            && worlds.getEdgeValue(frame, edge) == Truth.TRUE
-                            && !isExcludedEdge.test(edge)) {
+                    if (labels[target] == IdIndex.ABSENT && isEdge.test(edge)) {
                         labels[target] = labels[start];
                         stack.push(target);
                     }
                 }
             }
         }
+    }
+
+    private static IntPredicate selectEdges(WorldSet worlds, Frame frame) {
+        return edge -> worlds.getEdgeValue(frame, edge) == Truth.TRUE;
     }
 
     public int getComponentCount() {

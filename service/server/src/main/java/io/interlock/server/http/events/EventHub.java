@@ -40,6 +40,7 @@ public final class EventHub implements AutoCloseable {
     public static final String MEDIA_TYPE = "text/event-stream";
     private static final int MAX_SUBSCRIBERS = 512;
     private static final int MAX_CACHED_BATCHES = 64;
+    private static final int MAX_JOINED_BYTES = 16 << 10;
     private static final long PUBLISH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A new subscriber starts a round early, but not earlier than this after the last one. */
@@ -70,6 +71,10 @@ public final class EventHub implements AutoCloseable {
     private @Nullable Publication publication;
     private long round;
     private long roundStartNs = System.nanoTime();
+
+    /** How long the state of the last round took. The next round leaves as much time again for logged events. */
+    private long roundWorkNs;
+
     private long nextReplayNs = roundStartNs;
     private volatile boolean hasNewSubscriber;
 
@@ -147,11 +152,14 @@ public final class EventHub implements AutoCloseable {
     private void runRounds() {
         while (!Thread.currentThread().isInterrupted()) {
             try {
-                if (computeRoundDelayNs() <= 0) {
+                boolean isNewRound = computeRoundDelayNs() <= 0;
+                if (isNewRound) {
                     startRound();
                 }
                 if (publication != null) {
+                    long startNs = System.nanoTime();
                     serveSubscribers(publication);
+                    roundWorkNs = isNewRound ? Math.min(System.nanoTime() - startNs, PUBLISH_INTERVAL_NS) : roundWorkNs;
                 }
             } catch (InterruptedException e) {
                 return;
@@ -169,7 +177,8 @@ public final class EventHub implements AutoCloseable {
     }
 
     private long computeRoundDelayNs() {
-        return roundStartNs + (hasNewSubscriber ? MIN_PUBLISH_INTERVAL_NS : PUBLISH_INTERVAL_NS) - System.nanoTime();
+        long intervalNs = hasNewSubscriber ? MIN_PUBLISH_INTERVAL_NS : PUBLISH_INTERVAL_NS;
+        return roundStartNs + Math.max(intervalNs, 2 * roundWorkNs) - System.nanoTime();
     }
 
     private void startRound() throws InterruptedException, ExecutionException {
@@ -230,6 +239,27 @@ public final class EventHub implements AutoCloseable {
                 cursor, key -> ArchiveBatch.readAfter(current.archive(), cursor, current.lastVersion()));
     }
 
+    /**
+     * Adds the next logged events to {@code parts}, and returns the last batch that it read. A live subscriber that selects
+     * few of them gets several batches at once, or it would fall behind a busy log, and be served as a replay.
+     */
+    private ArchiveBatch addLoggedEvents(Subscriber subscriber, Publication current, List<Buffer> parts) {
+        long cursor = subscriber.cursor;
+        int byteCount = 0;
+        while (true) {
+            ArchiveBatch batch = loadBatch(cursor, current);
+            parts.add(batch.joinEvents(subscriber.types));
+            byteCount += parts.getLast().length();
+            if (batch.lastVersion() == cursor
+                    || batch.lastVersion() >= current.lastVersion()
+                    || byteCount >= MAX_JOINED_BYTES
+                    || !subscriber.isLive()) {
+                return batch;
+            }
+            cursor = batch.lastVersion();
+        }
+    }
+
     private Heartbeat createHeartbeat(GridView view, long elapsedNs) {
         return new Heartbeat(
                 view.getVersion(),
@@ -257,8 +287,7 @@ public final class EventHub implements AutoCloseable {
             subscriber.types.forEach(
                     type -> parts.add(current.frame().getEvents(type, isComplete, subscriber.station)));
         }
-        ArchiveBatch batch = loadBatch(subscriber.cursor, current);
-        parts.add(batch.joinEvents(subscriber.types));
+        ArchiveBatch batch = addLoggedEvents(subscriber, current, parts);
         Buffer trailer = Buffer.buffer(EventId.formatField(subscriber.incarnation, batch.lastVersion()));
         parts.add(
                 isNewRound
