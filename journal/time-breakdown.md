@@ -1,0 +1,83 @@
+# Where the time goes
+
+**Method.** `scripts/hard-traffic SIZE CASE --seed 7101` on an idle AMD EPYC virtual machine with 32 cores, shared by three replicas, two gateways, the field and the load.
+Each case ran **once,** for 20 s after a warm-up of 10 s (standard) or 15 s (large), so differences below a factor of two may be noise. The large size has 4,200 stations, 1,500,000 updates and
+600 commands a second, 5,000 holds, 10,000 tags and 300 consoles. [Performance](../docs/performance.md#where-the-time-goes) defines the phases. Times are in ms.
+No run had a verification mismatch, or an accident other than one by a trip after its dispatch.
+
+**The limit** is the client's round trip, one round trip between replicas and one sync, each measured after the load: 0.45-1.3, 0.27-0.46 and 0.33-0.48, or **1.1 to 2.1** in all.
+An empty entry without load had a p50 of 1.4 to 3.5, and a p99 of 2.5 to 11 (once 32).
+
+## Before the redesigns (72447be2)
+
+This is 4.0.0 with the hold's baseline, the module split and the trace. Percentiles are those of the operators' answered requests, beside any burst.
+
+| Case | p50; p90; p99; p99.9; maximum | Failed; undecided | Longest phase of the slowest 1% | State thread: computing, system calls, waiting for a core, % | Leader: on disk; paused by the collector, % | CPU s of all replicas; leader's MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Standard restoration | 3.7; 5.7; 12; 21; 29 | 0; 0 | deciding 32%, queued 21% | 8, 2, 6 | 15; 0.3 | 53; 851 |
+| reclosing | 3.5; 15; **88**; 180; **190** | 0; **1** | searching 100% | 21, 2, 6 | 14; 0.4 | 56; 839 |
+| silence | 2.8; 4.5; 8.8; 17; 17 | 0; 0 | deciding 33%, queued 22% | 6, 2, 5 | 12; 0.1 | 39; 859 |
+| shedding | 2.4; 4.4; 10; 15; 21 | 0; 0 | queued 26%, client 26% | 10, 3, 6 | 16; 0.4 | 54; 861 |
+| mixed | 3.4; 7.4; 17; 41; 42 | 0; 0 | replicating 35%, client 30% | 14, 3, 5 | 18; 0.5 | 71; 875 |
+| hot | 2.8; 4.2; 9.1; 18; 33 | 0; 0 | replicating 65% | 7, 3, 7 | 12; 0.2 | 36; 831 |
+| update | 2.4; 4.0; 10; 15; 36 | 0; 0 | replicating 52% | 6, 3, 7 | 12; 0.3 | 46; 850 |
+| consoles | 2.8; 5.1; 9.6; 16; 18 | 0; 0 | replicating 35%, client 30% | 6, 3, 9 | 13; 0.5 | 63; 853 |
+| faults | 4.5; 14; 77; 126; **127** | 0; 0 | queued 47%; 16% in an election | 7, 2, 6 | 15; 0.4 | 77; 850 |
+| radial | 3.0; 5.3; 11; 14; 14 | 0; 0 | replicating 37% | 8, 3, 8 | 16; 1.6 | 55; 1,246 |
+| Large restoration | 10; 33; 194; 522; 718 | 0; 12 | queued 85% | 50, 6, 4 | 36; 9.9 | 206; 3,251 |
+| reclosing | 159; 374; 780; 1,165; 1,483 | **66%**; 43 | queued 95% | **91**, 1, 0 | 7; 6.6 | 163; 3,214 |
+| silence | 9.4; 532; 4,180; 5,513; 6,152 | **13%**; 18 | retries after a wait of 2 s in the queue | 56, 4, 3 | 28; 10 | 208; 3,251 |
+| shedding | 7.5; 46; 302; 414; 675 | 0.4%; 2 | queued 97% | 46, 6, 8 | 39; 8.3 | 167; 3,210 |
+| mixed | 9.4; 42; 318; 615; 783 | 0.6%; 11 | queued 66%, client 34% | 54, 5, 4 | 33; 11 | 200; 3,246 |
+| hot | 4.7; 23; 214; 315; 394 | 0; 6 | queued 96% | 45, 6, 5 | 35; 5.1 | 133; 3,195 |
+| update | 6.9; 98; 331; 751; 1,067 | 1.2%; 4 | queued 88% | 43, 5, 8 | 34; 11 | 181; 3,258 |
+| consoles | 42; 155; 388; 608; 962 | **4.7%**; 2 | queued 89%; 98% in collector pauses | 30, 3, 21 | 27; **31** | 346; 3,791 |
+| faults | 11; 3,944; 9,044; 9,921; 10,019 | **15%**; 2 | retries; 10% in an election | 38, 4, 4 | 25; 12 | 167; 3,295 |
+| all | 55; 174; 1,035; 3,938; 5,038 | **33%**; 4 | queued 88%; 88% in collector pauses | 38, 2, 20 | 22; **29** | 387; 3,905 |
+
+Phases as p50 / p99 / maximum. An empty cell had a p99 below 0.5. `receiving` and `routing` had a median of at most 0.1.
+
+| Phase | Standard restoration | Standard reclosing | Large restoration | Large reclosing | Large consoles |
+| --- | --- | --- | --- | --- | --- |
+| generator | 0.2 / 1.2 / 6.4 | 0.1 / 1.8 / 9.2 | 0.1 / 3.3 / 7.5 | 0.1 / 3.7 / 6.4 | 0.1 / 4.8 / 11 |
+| client | 0.8 / 4.0 / 8.5 | 0.6 / 4.3 / 12 | 0.9 / 16 / 476 | 1.2 / 161 / 701 | 7.5 / 76 / 549 |
+| queued | 0.1 / 1.9 / 14 | 0.1 / 17 / 34 | 1.0 / **170** / 342 | **125 / 655** / 1,336 | 7.3 / **288** / 695 |
+| deciding | 0.4 / 2.7 / 15 | 0.2 / 21 / 61 | 0.2 / 3.7 / **94** | 0.1 / **75 / 186** | 0.1 / 5.5 / **207** |
+| worker_queued | | 0 / 2.0 / 9.8 | 0.3 / 12 / 34 | 0.1 / 48 / 296 | 0 / 24 / 72 |
+| searching | 0 / 0 / 9.6 | 0 / **56 / 134** | 0.3 / 10 / 183 | 0.1 / 139 / 310 | 0.1 / 12 / 154 |
+| batching | 0 / 1.5 / 5.2 | 0 / 4.5 / 17 | 0.3 / 6.7 / 81 | 0.9 / 61 / 143 | 0.9 / 26 / 209 |
+| encoding | | | 0.2 / 1.3 / 24 | 0.2 / 11 / 20 | 0.3 / 21 / 49 |
+| replicating | 1.0 / 4.1 / 11 | 0.9 / 4.7 / 12 | 2.0 / 16 / 31 | 1.9 / 14 / 73 | 4.8 / 40 / 232 |
+| applying | 0.1 / 1.6 / 7.2 | 0.1 / 8.2 / 30 | 0.2 / 12 / 56 | 1.2 / 98 / 168 | 0.9 / 28 / 207 |
+| replying | 0.4 / 1.8 / 11 | 0.3 / 3.1 / 6.9 | 0.4 / 10 / 21 | 0.7 / 15 / 20 | 1.7 / 38 / 77 |
+
+| Other traffic | Standard | Large |
+| --- | --- | --- |
+| Load shedding: p50; maximum | 3.7; 21 | 405; **16% fail** |
+| Mixed burst | 7.9; 60 | **69% fail** |
+| Model proposal; activation | 776; 47 | 8,909; 436 |
+| Reads, p50: preview; station view; search; plan | 4.4; 12; 28; 52 | **67% fail** |
+| Slowest answer with a paused, slow and killed leader | 81; 127; 84 | 0.2%, **42%** and 5% fail |
+
+**What this showed.**
+
+- The standard size is at two to three times the limit in the median. Only reclosing and faults miss its targets.
+- At the large size the last requests wait for the state thread, although it is idle half of the time: single decisions block it for 90 to 255 ms, even under routine load.
+  The disk and the network are not the limit.
+- Collector pauses take a tenth of the leader's time, and put every phase's p99 near 10 ms. With consoles they take a third; see [local reads](local-reads.md).
+
+## On the way
+
+The large restoration, one run each. From here on its grid has auto-reclose, which adds work.
+
+| Commit; young generation | p50; p99; maximum | Failed, % | State thread busy, % | Pauses: share, %; longest | Leader's MiB |
+| --- | --- | --- | --- | --- | --- |
+| 03d62873; 64 MB | 13; 2,705; 4,567 | 10.5 | 76 | 5.6; 20 | 3,236 |
+| The same; 256 MB | 9.8; 188; 1,000 | 1.4 | 74 | 2.0; 21 | 3,241 |
+| The same; ZGC in all processes | 16; 420; 969 | 5.5 | 86 | 0; 0 | 5,692 |
+| 32ba6ef4; 256 MB | 9.9; 69; 353 | 0 | 69 | 2.2; 19 | 3,308 |
+
+ZGC removes the pauses, but slows the thread that is the limit, and needs more memory. With 256 MB, a model proposal had a pause of 53 ms, and the leader changed during it. So large models now get 128 MB.
+
+In a flight recording of the last row, **73% of the state thread repeated checks that a worker had already done.** First attempts took 9%, and telemetry 13%. Of the whole, `ConflictCheck.findConflicts`
+took 45%, and the region searches of `ExposedRegions` 34%.
