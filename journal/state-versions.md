@@ -35,12 +35,29 @@ other cores were busy. They vary by about 30%. "+" adds the next permit.
 | Permits indexed by device, clock errors added in place | Leader change | 33 + 44 | 20 to 27 + 34 to 39 |
 | A new term logs no key for a moved window end (since replaced by the next row), and the standby has all its indexes | Leader change | 20 to 27 + 34 to 39 | 20 + 2 |
 | Timers restart lazily | Leader change; its first time in a process | 20 + 2; 54 + 2 | 2.3 + 1.8; 9 + 2 |
+| The permit index updates its devices in ascending order | The check after all stations turn stale; turn fresh | 91; 57 | 63; 38 |
 | One status update for each changed reading, not two | All stations turn stale | 90 + 110 | 67 + 114 |
 | A change log for a quarter of the keys | 100 stations lose their link | not measured | 4 + 11 to 19 |
 | A worker proves the obligations of the permit that it would issue | Share of renewals in the state thread's attempt with hints | 21% | under 2% |
 
+At 12,600 stations with 30,000 permits (`StallTimings 12600 5`, one process), all changes together give:
+
+| Operation | 4.0.0, with permits only | Now | Aim |
+| --- | --- | --- | --- |
+| Publication | 10 for a copy | 0.006 | 0.1 |
+| Hold | 105 | 0.4 | 2 |
+| Leader change | 21 + 114 | 8 + 2 | 15 |
+| Activation | 186 + 108 | 14 + 3 | 15, missed |
+| 100 stations lose their link | 78 for the next permit | 4 + 14 | 15, missed |
+| All stations turn stale | 324 | 213 + 223 | |
+
+The first occurrence in a process takes about twice as long, because its code is cold.
+
 `TimedTable` has one hash tree instead of PCollections' `OrderedPMap`, which is two. Its gain was below the noise. These were changed by reading, without a measurement: `hasDispatchedPermit` scanned all permits for each station, the status summary scanned all stations for each
 payload with a link event, an activation visited the verifications of every station, and delegation of refusals began only after a whole second, when a burst is over.
+
+Refreshing a context for queries on every replica (d207b585) cost memory without readers, so only existing ones are refreshed. Its extra tasks reordered the simulation, which showed that a starting replica took a replayed entry for an outage.
+One of 20 seeds of `SiteFailoverTest` with 2% loss then had a second election (4a7ef627). We did not trace that.
 
 ## Risks and their tests
 
@@ -59,6 +76,10 @@ Each of eight deliberate omissions in the comparison of pages and in the increme
 
 ## What stands in the way
 
+**In a cluster, the state thread mostly repeats the workers' checks.** A profile of the leader in the large restoration (32ba6ef4, 32 idle cores, with auto-reclose equipment) had the thread 69% busy. 73% of that was the attempt after a
+worker's search, and 34 points were the regions of the conflict check, 15 of them on the contracted graph. Requests had a p99 of 69 ms and a maximum of 353, and none failed. The replicas' CPU time had fallen from 206 to 151 s
+between 72447be2 and 03d62873, which also differ in the contraction and the workload.
+
 **Hints save the state thread only a fifth to a quarter.** For 1,000 random breaker commands at 4,200 stations it needed 422 ms alone, and 325 ms with a worker's hints. For random switches it needed 259 and 212 ms. After the
 change to the renewals, an attempt that ends in a permit has this flat profile:
 
@@ -71,12 +92,16 @@ change to the renewals, an attempt that ends in a permit has this flat profile:
 | Own rules, of which half follows the contraction | 10% |
 | Affected sections | 4% |
 
-We did not build the validation of a worker's whole check by its reads. Nearly every opening has a group without a region, so the state thread needs its index anyway, and the contraction hides reads. In the kernel that would
-save the first row, at the price of new trusted code. The designs that remain, in the order that we would try them:
+We did not build the validation of a worker's whole check by its reads. Nearly every opening has a group without a region, so the state thread needs its index anyway, and the contraction hides reads. We first judged the gain small from
+the profile above, which has no trips. The cluster's profile shows that this was wrong for a storm. The next steps, in the order that we would try them:
 
-1. Write notes, basis and the encoded proof on a worker, on the exact predecessor, and replace the entry before it is encoded, as a delegated refusal does. That needs no trust, and saves about a fifth.
-2. Apply a worker's predicted permits to a scratch branch, let workers run the whole kernel on each exact predecessor, and log the longest prefix that they confirm. It needs no new trust either. But each request is checked twice, each worker follows every change, and telemetry must pause meanwhile.
+1. **Confirm on the exact version.** Apply the permits that workers predict to a scratch branch, let workers run the whole kernel on each exact predecessor, and log the longest prefix that they confirm. A mismatch is itself a valid answer, and the
+   rest is a move to an earlier version. It needs no new trusted code, and removes the whole check from the state thread. But each request is checked twice, each worker follows every change, and telemetry must wait or be applied again.
+2. **Reuse a worker's regions** if their recorded reads agree, as `RuleCheck` does for the command's own rules. That covers the searches of single nodes, about half of the 34 points. Contracted ones need supports that name components.
+3. **Write notes, basis and the encoded proof on a worker,** on the exact predecessor, and replace the entry before it is encoded, as a delegated refusal does. Step 1 includes this.
 
-**Staleness is still stored by point.** If all 4,200 stations turn stale in one entry, that takes 67 ms, and the next check 110 ms. Storing it by station would remove only the first part, and add a load to every read of a status. The second part compares the supports of all permits again.
+**Staleness is still stored by point.** If all 4,200 stations turn stale in one entry, that takes 67 ms, and the next check 63 ms. Storing it by station would remove only the first part, and add a load to every read of a status. The second part compares the supports of all permits again.
 
 **The model is still in each snapshot and in one log entry.** Naming it by its hash needs a format level and a transfer of blobs between replicas.
+
+**Also open:** searches and delegated refusals still have separate threads, and the packages `table` and `supervision` each have over 20 classes.

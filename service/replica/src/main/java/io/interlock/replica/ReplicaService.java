@@ -63,7 +63,7 @@ public interface ReplicaService {
      * Runs {@code query} on a worker thread, on a committed version, for colorings, schedules and plans. Later queries reuse
      * the argument and its indexes, so {@code query} must not retain it. Linearizable.
      */
-    <T> CompletableFuture<T> queryStateCopy(String user, QueryClass queryClass, Function<InterlockState, T> query);
+    <T> CompletableFuture<T> queryVersion(String user, QueryClass queryClass, Function<InterlockState, T> query);
 
     /** Runs {@code query} on a worker thread, once the archive has every entry committed before the call. */
     <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query);

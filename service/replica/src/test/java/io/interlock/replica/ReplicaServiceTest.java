@@ -185,8 +185,8 @@ class ReplicaServiceTest {
                     .submitRequest(new Submission(
                             "bob",
                             new Request.AddTag(keyPrefix + index, TagKind.DO_NOT_OPERATE, "Q0", null, null, "note"))));
-            StateSnapshot snapshot = group.awaitResult(leader.getService()
-                    .queryStateCopy("alice", QueryClass.INTERACTIVE, InterlockState::createSnapshot));
+            StateSnapshot snapshot = group.awaitResult(
+                    leader.getService().queryVersion("alice", QueryClass.INTERACTIVE, InterlockState::createSnapshot));
             if (decideCommand(leader, "alice", keyPrefix + index, Action.CLOSE).networkVersion()
                     == snapshot.version()) {
                 snapshotsByVersion.put(snapshot.version(), snapshot);
@@ -196,7 +196,7 @@ class ReplicaServiceTest {
 
     private List<Alarm> listAlarms() {
         return group.awaitResult(
-                leader.getService().queryStateCopy("alice", QueryClass.INTERACTIVE, InterlockState::getListedAlarms));
+                leader.getService().queryVersion("alice", QueryClass.INTERACTIVE, InterlockState::getListedAlarms));
     }
 
     @Test
@@ -277,7 +277,7 @@ class ReplicaServiceTest {
         calls.forEach(call -> assertFailed(call, ServiceException.Kind.UNAVAILABLE));
         assertThat(leader.getService().getStatus().hasQuorum()).isFalse();
         assertFailed(
-                leader.getService().queryStateCopy(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getVersion),
+                leader.getService().queryVersion(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getVersion),
                 ServiceException.Kind.UNAVAILABLE);
     }
 
@@ -328,7 +328,7 @@ class ReplicaServiceTest {
         group.awaitResult(submitRequest(leader, "bob", new Request.ApproveChange(null, change.id(), null)));
 
         assertThat(group.awaitResult(follower.getService()
-                        .queryStateCopy(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getEncodedModel)))
+                        .queryVersion(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getEncodedModel)))
                 .isEqualTo(model);
     }
 
@@ -350,7 +350,7 @@ class ReplicaServiceTest {
 
         assertThat(replayingReplicas).isEmpty();
         assertThat(group.awaitResult(follower.getService()
-                        .queryStateCopy(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getEncodedModel)))
+                        .queryVersion(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getEncodedModel)))
                 .isEqualTo(model);
     }
 
@@ -481,13 +481,13 @@ class ReplicaServiceTest {
     @Test
     void floodOfStudiesIsShedWithoutAffectingOtherUsersOrPreviews() {
         List<CompletableFuture<Long>> flood = Stream.generate(
-                        () -> leader.getService().queryStateCopy("alice", QueryClass.STUDY, InterlockState::getVersion))
+                        () -> leader.getService().queryVersion("alice", QueryClass.STUDY, InterlockState::getVersion))
                 .limit(1_000)
                 .toList();
         CompletableFuture<Long> preview =
-                leader.getService().queryStateCopy("alice", QueryClass.INTERACTIVE, InterlockState::getVersion);
+                leader.getService().queryVersion("alice", QueryClass.INTERACTIVE, InterlockState::getVersion);
         CompletableFuture<Long> otherStudy =
-                leader.getService().queryStateCopy("bob", QueryClass.STUDY, InterlockState::getVersion);
+                leader.getService().queryVersion("bob", QueryClass.STUDY, InterlockState::getVersion);
 
         group.awaitResult(CompletableFuture.allOf(preview, otherStudy));
 

@@ -164,7 +164,7 @@ public final class CommandEvaluator {
                 .listIgnoredSensors(List.of());
     }
 
-    /** Proves the outstanding permits that lack a support, which spares later checks on any copy of the state that work. */
+    /** Proves the outstanding permits that lack a support, which spares later checks on any thread that work. */
     public void renewSupports() {
         state.getWorkspace().getContraction().applyChanges(IdIndex.ABSENT);
         boolean hasMore = true;

@@ -94,7 +94,7 @@ final class PermitIndex {
             int device = renewalQueue.removeFirstInt();
             for (Obligation obligation : listObligations(device, unprovenGroupsByDevice.get(device))) {
                 Facts facts = obligation.selectReadings(current);
-                // Another copy of the state may have found a support. Few permits in a silent station have one.
+                // Another thread may have found a support. Few permits in a silent station have one.
                 if (findSupport(obligation, facts) == null && !Status.isSilent(facts.getStatus(device))) {
                     proveObligation(obligation, Claim.Kind.PERMIT_PASSES, facts, checker);
                 }

@@ -127,9 +127,9 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
-    public <T> CompletableFuture<T> queryStateCopy(
+    public <T> CompletableFuture<T> queryVersion(
             String user, QueryClass queryClass, Function<InterlockState, T> query) {
-        return queries.queryStateCopy(user, queryClass, query);
+        return queries.queryVersion(user, queryClass, query);
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class QueryRunner {
                         result, () -> query.apply(context.committed().getState())));
     }
 
-    public <T> CompletableFuture<T> queryStateCopy(
+    public <T> CompletableFuture<T> queryVersion(
             String user, QueryClass queryClass, Function<InterlockState, T> query) {
         return scheduleQuery(user, queryClass, version -> contexts.runOn(version, query));
     }

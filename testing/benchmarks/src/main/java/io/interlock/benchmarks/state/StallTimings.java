@@ -56,7 +56,7 @@ public final class StallTimings {
                     null, TagKind.DO_NOT_OPERATE, selectSwitch().id(), null, null, "timing"));
         }
         while (leader.getState().getOutstandingPermitCount() < 1_000 * scale) {
-            requestPermit(random.nextInt(5) == 0);
+            requestPermit(random.nextBoolean() ? "first" : "second", random.nextInt(5) == 0);
         }
     }
 
@@ -137,20 +137,19 @@ public final class StallTimings {
 
     /** Repeats until a command is permitted. Without a fresh station, only an opening is. */
     private void issueAndCancel() {
-        Decision decision = requestPermit(false);
+        Decision decision = requestPermit("first", false);
         while (decision.permit() == null) {
-            decision = requestPermit(false);
+            decision = requestPermit("first", false);
         }
         leader.submitRequest(
                 "first", new Request.CancelPermit(null, decision.permit().id()));
     }
 
-    private Decision requestPermit(boolean dispatch) {
+    private Decision requestPermit(String user, boolean dispatch) {
         ModelDefinition.Switch device = selectSwitch();
         Action action = device.normalPosition() == Position.OPEN ? Action.CLOSE : Action.OPEN;
-        return (Decision) leader.submitRequest(
-                dispatch ? "second" : "first",
-                new Request.Command("timing", device.id(), action, false, null, dispatch));
+        return (Decision)
+                leader.submitRequest(user, new Request.Command("timing", device.id(), action, false, null, dispatch));
     }
 
     private void addHold() {

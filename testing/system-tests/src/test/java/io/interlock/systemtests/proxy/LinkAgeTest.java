@@ -27,7 +27,7 @@ class LinkAgeTest extends AbstractProxyTest {
             long silenceMs = NANOSECONDS.toMillis(world.getTimeNs() - pauseNs);
             StationLink link = group.awaitResult(group.getLeader()
                     .getService()
-                    .queryStateCopy("alice", QueryClass.INTERACTIVE, state -> state.getStationLink(0)));
+                    .queryVersion("alice", QueryClass.INTERACTIVE, state -> state.getStationLink(0)));
             errorsMs.add(silenceMs - link.ageMs());
         }
 

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest proofs for recent commands. Most still hold for the dispatch, for a repeated request, and on the state thread
- * after a worker has found them. The kernel checks each one, or what an earlier check of it read, so a wrong or outdated entry only costs time. All copies
- * of a state share one cache. Direct-mapped, and so bounded. Thread-safe.
+ * after a worker has found them. The kernel checks each one, or what an earlier check of it read, so a wrong or outdated entry only costs time. All threads
+ * share one cache. Direct-mapped, and so bounded. Thread-safe.
  */
 public final class ProofCache {
     private static final int ENTRY_COUNT = 4_096;

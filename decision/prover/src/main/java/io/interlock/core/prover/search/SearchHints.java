@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest result of each search of one request, on any copy of the state. They are untrusted, and may be outdated or
+ * The latest result of each search of one request, on any version of the state. They are untrusted, and may be outdated or
  * belong to another formula with the same key: {@link HintedSolver} checks each one before it is used. Thread-safe.
  */
 public final class SearchHints {
@@ -25,7 +25,7 @@ public final class SearchHints {
     /** The result of a search with {@code stepLimit}. */
     record Hint(Solution solution, long stepLimit) {}
 
-    /** Identifies a search across copies of the state. A formula has functions, and so no equality of its own. */
+    /** Identifies a search across versions and threads. A formula has functions, and so no equality of its own. */
     record Key(int formulaHash, long checkVersion, int replacedKey, Facts.Substitution substitution) {
         static Key of(Formula formula, Facts facts) {
             return new Key(

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable list of times that shares all but its last chunk with the list that it extends. Each copy of the state
+ * An immutable list of times that shares all but its last chunk with the list that it extends. The state
  * extends one for each movement of a storm, so whole copies or boxed elements would lengthen the collector's pauses.
  */
 final class TimeList extends AbstractList<Long> {

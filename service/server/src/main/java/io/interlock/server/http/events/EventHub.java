@@ -195,7 +195,7 @@ public final class EventHub implements AutoCloseable {
             batchByCursor.clear();
             return;
         }
-        GridView view = service.queryStateCopy(ReplicaService.SYSTEM_USER, QueryClass.INTERACTIVE, GridView::new)
+        GridView view = service.queryVersion(ReplicaService.SYSTEM_USER, QueryClass.INTERACTIVE, GridView::new)
                 .get();
         Archive archive = service.queryArchive(ReplicaService.SYSTEM_USER, Function.identity())
                 .get();

@@ -88,7 +88,7 @@ final class GridRoutes {
 
     private CompletableFuture<Content> drawNetwork(Exchange exchange) {
         return context.service()
-                .queryStateCopy(
+                .queryVersion(
                         exchange.getUser().name(),
                         QueryClass.INTERACTIVE,
                         state -> Map.entry(state.getEncodedModel().hash(), state.getModel()))

@@ -71,7 +71,7 @@ final class MovementRoutes {
                         .replyWithMedia(
                                 List.of(ApiHeaders.CSV),
                                 exchange -> context.service()
-                                        .queryStateCopy(
+                                        .queryVersion(
                                                 exchange.getUser().name(),
                                                 QueryClass.INTERACTIVE,
                                                 state -> new Content(
@@ -86,7 +86,7 @@ final class MovementRoutes {
         String device = query.device();
         CompletableFuture<Optional<Movement>> unarchived = device == null || query.cursor() != null
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : context.service().queryStateCopy(exchange.getUser().name(), QueryClass.INTERACTIVE, state -> {
+                : context.service().queryVersion(exchange.getUser().name(), QueryClass.INTERACTIVE, state -> {
                     int point = state.getModel().getPoints().findIndex(device);
                     return Optional.ofNullable(
                             point == IdIndex.ABSENT

@@ -50,7 +50,7 @@ record NameFilters(
         String reader = exchange.getUser().name();
         Resolution resolution = new Resolution(exchange, otherDeviceKinds, new TreeMap<>());
         return context.service()
-                .queryStateCopy(reader, QueryClass.INTERACTIVE, resolution::resolveInState)
+                .queryVersion(reader, QueryClass.INTERACTIVE, resolution::resolveInState)
                 .thenCompose(filters -> resolution.unresolvedValues().isEmpty()
                         ? completedFuture(filters)
                         : context.service().queryArchive(reader, archive -> {

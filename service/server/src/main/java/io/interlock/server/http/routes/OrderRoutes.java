@@ -134,7 +134,7 @@ final class OrderRoutes {
     private CompletableFuture<SwitchingOrder> readRecord(Exchange exchange) {
         return readOrder(exchange)
                 .thenCompose(order -> context.service()
-                        .queryStateCopy(
+                        .queryVersion(
                                 exchange.getUser().name(),
                                 QueryClass.INTERACTIVE,
                                 state -> OrderRules.markDepartures(state, order)));

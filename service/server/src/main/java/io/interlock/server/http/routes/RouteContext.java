@@ -71,7 +71,7 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
     }
 
     CompletableFuture<Content> readState(Exchange exchange, QueryClass queryClass, Function<InterlockState, ?> query) {
-        return service.queryStateCopy(exchange.getUser().name(), queryClass, query.andThen(Content::encodeJson));
+        return service.queryVersion(exchange.getUser().name(), queryClass, query.andThen(Content::encodeJson));
     }
 
     CompletableFuture<Content> readFilteredState(Exchange exchange, BiFunction<InterlockState, NameFilters, ?> query) {
