@@ -61,6 +61,7 @@ final class Elections {
     private boolean isLate;
 
     private int lostLeaderTerm;
+    private int lastOwnTerm = Integer.MIN_VALUE;
     private boolean isLeaderImpaired;
     private long silentLeaderTicks;
     private long leaderlessTicks;
@@ -105,6 +106,7 @@ final class Elections {
         remainingDiscoveryTicks = Math.max(0, remainingDiscoveryTicks - 1);
         joinDelay.onTick();
         if (raft.isLeader()) {
+            lastOwnTerm = raft.getTerm();
             onLeaderContact();
         } else if (raft.getLeader() != null) {
             if (++silentLeaderTicks >= getLeaderTimeoutTicks()) {
@@ -221,7 +223,9 @@ final class Elections {
         preVoteByPeer.put(candidate, request);
         rivals.removeIf(peer -> !peer.isOpen());
         rivals.add(candidate);
+        // A deposed leader keeps its backoff. It has the longest log, and would win again although it is slow.
         if (request.term() > raft.getTerm()
+                && lastOwnTerm < raft.getTerm() - 1
                 && raft.getLeader() == null
                 && !raft.isCandidate()
                 && candidacyTermByPeer.remove(candidate.getMemberId(), raft.getTerm())) {

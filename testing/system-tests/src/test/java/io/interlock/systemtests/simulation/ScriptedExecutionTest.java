@@ -108,9 +108,6 @@ class ScriptedExecutionTest {
 
     @Test
     void archiveVerificationDelaysReadiness() {
-        // A replica that replays a state without fresh stations of the last second has seen an outage, and is ready at
-        // once.
-        cluster.runForMs(1_000);
         SimulatedReplica follower = group.getFollowers().getFirst();
         CompletableFuture<Void> verification = new CompletableFuture<>();
         follower.cutPower();
