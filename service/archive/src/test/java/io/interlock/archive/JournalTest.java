@@ -102,6 +102,7 @@ class JournalTest {
                         "ORDER CANCELLED carol",
                         "ADMINISTRATION PROPOSED admin1",
                         "ADMINISTRATION APPLIED admin2",
+                        "RELEASE RELEASED alice",
                         "DECISION DISPATCHED alice",
                         "PERMIT COMPLETED alice",
                         "MOVEMENT CLOSED alice",
@@ -518,6 +519,7 @@ class JournalTest {
         interlock.submitRequest("carol", new Request.OrderRequest.CancelOrder(null, order.id(), null));
         interlock.applyChange(new AdminAction.SetRuleMode(ReasonCode.NETWORK_SPLIT, RuleMode.LOCKED, "B", null));
         interlock.advanceTime(1_000);
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("A.Q0"), false, null, "repaired"));
         interlock.executeInField(interlock.requestAndDispatch("A.Q0", Action.CLOSE));
         interlock.executeInField(interlock.requestAndDispatch("B.Q0", Action.OPEN));
         interlock.changePoint("B.Q0", PointValue.CLOSED);
