@@ -115,7 +115,8 @@ Two remain. lib60870 drops events without an overflow signal, and repeats none f
 Steps 1 to 7 can each land while the exchange path runs. Step 8 is one commit.
 
 1. **Settle the default profile.** Give the simulator a `shared` queue that keeps events, and trace the lost and surplus trips above. Record a newly tagged event that equals the
-   last known position after a gap as `POSSIBLE`. Then decide whether 27 s for each takeover is acceptable, or whether an upgrade must require an attested profile.
+   last known position after a gap as `POSSIBLE`. Test the sequence of [overflow-repeats-trip](bugs/overflow-repeats-trip.md), with its refresh of an old position.
+   Then decide whether 27 s for each takeover is acceptable, or whether an upgrade must require an attested profile.
 2. **Process.** Add `dataDirectory` to the gateway's configuration and to the generated deployments. `GatewayProcess` locks it, passes it as `recordDisk`, and on a stop calls
    `Gateway.advanceHandover` until that is true or a timeout expires. Raise an alarm for a failed disk, which is now only logged, and prefer the other gateway.
 3. **SCADA proxy.** Add the records `Relay` and `RelayCursor`, and a replicated buffer of 10,000 status ASDUs for each station, which a new owner sends first. Without a leader, start a connection
