@@ -20,7 +20,6 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.topology.CommandEffect;
@@ -166,7 +165,7 @@ public final class CommandEvaluator {
 
     /** Proves the outstanding permits that lack a support, which spares later checks on any thread that work. */
     public void renewSupports() {
-        state.getWorkspace().getContraction().applyChanges(IdIndex.ABSENT);
+        state.getKernel().getGraphs().prepareContraction(state);
         boolean hasMore = true;
         while (hasMore) {
             hasMore = state.getKernel().renewSupports(modes, new ProofSearch(state.getWorkspace(), stepLimit));

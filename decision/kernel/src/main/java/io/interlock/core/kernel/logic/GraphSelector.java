@@ -52,6 +52,11 @@ public final class GraphSelector {
         }
     }
 
+    /** Builds the contraction of {@code state} ahead of its first long search, except for a small backlog. */
+    public void prepareContraction(NetworkState state) {
+        getContraction(state).contractStations(MAX_BACKLOG_SIZE, Integer.MAX_VALUE);
+    }
+
     /** Returns whether {@link #selectGraph} for {@code facts} costs nothing. */
     public boolean isCurrent(Facts facts) {
         return contraction != null && contraction.isCurrent(facts.replacedKey());

@@ -53,10 +53,13 @@ public record BypassRemovalRule() implements Rule {
         DisconnectorDuty duty =
                 DisconnectorDuty.of(scope, device, opening.getFrameBefore().withMode(mode));
         Frame after = opening.getFrameAfter().withPosition(device, false).withMode(mode);
+        Frame switchyard = after.withView(View.SWITCHES_ONLY);
         // The bypass joined both sides, so a source on either side explains all live sensors.
         Formula lacksSource = allOf(not(after.reaches(duty.node1(), SOURCE)), not(after.reaches(duty.node2(), SOURCE)));
         return allOf(
-                duty.isBypassed(duty.before()),
+                // Without another bypass, one existed only if the opening's device completes it.
+                opening.matchEitherSide((near, far) ->
+                        allOf(switchyard.connects(duty.node1(), near), switchyard.connects(duty.node2(), far))),
                 not(duty.isBypassed(after)),
                 anyOf(
                         duty.carriesLoad(

@@ -3,13 +3,16 @@ package io.interlock.core.prover.search;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula.Literal;
+import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a world for a conjunction greedily, by closing one path after another. */
@@ -106,7 +109,8 @@ final class PathRouter {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
         }
         BarrierFilter filter = createFilter(cache, atom, barrier);
-        PathSearch search = PathSearch.startWithin(new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN), atom, filter);
+        SearchGraph graph = new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN);
+        PathSearch search = PathSearch.startWithin(graph, atom, addLargerFrames(cache, graph, atom, filter));
         if (budget.advanceSearch(search, 2 * CutSearch.EXACT_VISIT_LIMIT) == PathFinder.Outcome.LIMIT_REACHED
                 && CutSearch.ofStart(cache, atom, barrier).checkOnCoarseGraph()) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
@@ -116,6 +120,25 @@ final class PathRouter {
         hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
         budget.requireSteps();
         return path;
+    }
+
+    /** The path also exists in the larger view of a negative literal, where more nodes certainly reach what it must avoid. */
+    private IntPredicate addLargerFrames(SearchCache cache, SearchGraph graph, Atom atom, IntPredicate filter) {
+        for (Literal literal : literals) {
+            Frame frame = literal.atom().frame();
+            Atom lifted = atom.withStart(frame, atom.start());
+            if (!literal.isPositive()
+                    && frame.view() == View.ISOLATION
+                    && atom.frame().view() != View.ISOLATION
+                    && atom.impliesAtom(lifted, cache.worlds)
+                    && cache.getGraph(frame, Truth.TRUE).isContracted == graph.isContracted) {
+                Barrier barrier = Barrier.deriveFrom(literals, lifted, cache.worlds);
+                if (!barrier.equals(Barrier.NONE)) {
+                    return filter.and(createFilter(cache, lifted, barrier));
+                }
+            }
+        }
+        return filter;
     }
 
     private BarrierFilter createFilter(SearchCache cache, Atom atom, Barrier barrier) {
