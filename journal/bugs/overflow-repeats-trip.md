@@ -5,8 +5,8 @@
   had the same passed position after a takeover. The extra trip is on the safe side.
 - **Cause:** An overflow resets `MovementFilter`, so the first reply no longer counts as overtaking. The queued events are then new movements, unless they count as a backlog.
   That needs an event before the first reply, and ends at an idle poll. The records have no frames, so they do not show which condition failed.
-- **Traced:** With the fault check starved on two cores (`--stations=12 --update-rate=1000 --iec104-percent=50 --faults=0 --line-probes`), 1 of 4 runs of 4.0.0 and 3 of 4 runs of `6813e8ce` failed.
-  Three surplus openings of further runs were traced in the gateway. In each, the RTU overflowed several times within seconds, a reply showed OPEN, and a queued refresh of CLOSED followed.
+- **Traced:** With the fault check starved on two cores (`--stations=12 --update-rate=1000 --iec104-percent=50 --faults=0 --line-probes`), 4 of 7 runs of 4.0.0 and 6 of 7 runs of `6813e8ce` failed.
+  Three surplus openings were traced in the gateway. In each, the RTU overflowed several times within seconds, a reply showed OPEN, and a queued refresh of CLOSED followed.
   The gateway did mark it as a backlog event, so neither condition above had failed: the leader's `MovementSequence` did not match it. The likely cause is that `PrivateStream` dates
   each new backlog from the previous stream's watermark, although the queue has not drained since the first overflow. The leader's side was not traced.
   Keeping `MovementFilter` across an overflow should remove the surplus, but would hide a real close and trip after a lost event. It was not tried.
