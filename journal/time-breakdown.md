@@ -81,3 +81,37 @@ ZGC removes the pauses, but slows the thread that is the limit, and needs more m
 
 In a flight recording of the last row, **73% of the state thread repeated checks that a worker had already done.** First attempts took 9%, and telemetry 13%. Of the whole, `ConflictCheck.findConflicts`
 took 45%, and the region searches of `ExposedRegions` 34%.
+
+## After the redesigns (50c72082)
+
+This has one writer, contracted stations, the faster takeover, local reads and 128 MB. Only these large cases ran again; the standard size did not.
+
+| Case | p50; p90; p99; p99.9; maximum | Failed; undecided | Longest phase of the slowest 1% | State thread: computing, system calls, waiting for a core, % | Leader: on disk; paused by the collector, % | CPU s of all replicas; leader's MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| restoration | 8.7; 38; 232; 404; 460 | 0; 0 | queued 93% | 58, 5, 2 | 31; 4.2 | 170; 3,240 |
+| reclosing | 1,552; 7,029; 9,699; 9,970; 10,101 | **78%**; 0 | retries after a wait of 2 s in the queue | **92**, 0, 1 | 3; 5.7 | 150; 3,215 |
+| silence | 8.0; 144; 576; 902; 1,242 | **4.1%**; 3 | retries 43%, queued 39%, searching 17% | 60, 5, 3 | 29; 3.8 | 173; 3,242 |
+| consoles | 51; 159; 373; 573; 896 | 1.1%; 0 | client 63%, queued 35% | 45, 4, **26** | 35; 10 | 287; 3,231 |
+| faults | 17; 123; 1,657; 3,406; 3,781 | **3.1%**; 1 | retries; 96% in an election | 43, 3, 3 | 20; 4.2 | 185; 3,257 |
+| all | 53; 224; 1,177; 2,306; 2,972 | **11%**; 0 | queued 100% | 59, 3, 17 | 24; 14 | 320; 3,345 |
+
+| Phase, p50 / p99 / maximum | Restoration | Reclosing | Consoles |
+| --- | --- | --- | --- |
+| client | 0.7 / 21 / 249 | 3.2 / 8,413 / 9,970 | 15 / 204 / 657 |
+| queued | 0.7 / **203** / 335 | **947** / 2,290 / 2,429 | 6.7 / 212 / 390 |
+| deciding | 0.2 / 7.2 / 47 | 0.1 / **192 / 435** | 0.2 / 2.5 / 47 |
+| searching | 0.7 / 31 / 168 | 0.4 / 1,782 / 2,275 | 0 / 16 / 70 |
+| batching | 0.2 / 21 / 59 | 0.7 / **761** / 2,265 | 0.8 / 16 / 40 |
+| replicating | 1.3 / 7.7 / 27 | 1.9 / 21 / 1,487 | 3.3 / 25 / 53 |
+| applying | 0.2 / 7.9 / 33 | 0.6 / 377 / 440 | 0.9 / 14 / 30 |
+
+**The large size still misses its targets.** The restoration's median is four times the limit of 2.1, and its p99 45 times that of an idle empty entry. What stands in the way:
+
+1. **Reclosing got worse.** Single decisions take up to 435 ms on the state thread, against 186 before, and the log waits for up to 2.3 s in `batching`, probably for the refusal workers. It has not been profiled.
+2. **The state thread repeats the workers' checks** (see the recording above). Its longest decision in the restoration halved, but it is busier, and its queue's p99 is unchanged.
+3. **Consoles saturate this machine.** The state thread waited for a core for 26% of the time, and the host withheld 58 CPU seconds of that run. The same case on 03d62873 had no failure and a p99 of 83. So the
+   row shows the machine as much as the service. Event streams no longer fail, but were silent for up to 1.5 s; 1% of the reads failed.
+4. In the combined case 43% of the bursts' commands fail. Around a paused leader, 13% of the requests fail (0.2% before); around a slow one 0.1% (42%), and around a killed one none (5%).
+
+**Next.** Record the state thread during large reclosing, as above: start a flight recording in each replica with `jcmd`, and keep the samples of the thread `state`. Then run every case three times on
+separate hosts, the standard size included. Find what allocates 160 MB a second on the state thread under routine load. Reads need the steps in [local reads](local-reads.md).
