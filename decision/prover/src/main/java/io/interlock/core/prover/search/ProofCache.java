@@ -164,7 +164,7 @@ public final class ProofCache {
                     return offered.steps();
                 }
             } else {
-                search.retractSolution();
+                search.retractSolution(claim);
             }
             isRetry = false;
             long firstStep = search.getStepCount();

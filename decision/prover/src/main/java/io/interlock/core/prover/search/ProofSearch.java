@@ -63,6 +63,7 @@ public final class ProofSearch implements Prover {
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
     private boolean isRefused;
+    private boolean wasConflictSearchShortened;
 
     /** Whether the latest search for a proof that a permit still passes was skipped or shortened. */
     private boolean isPermitSearchReduced;
@@ -179,7 +180,8 @@ public final class ProofSearch implements Prover {
     }
 
     /** Continues as if the cached proof of the latest claim, which the kernel has rejected, had not been offered. */
-    void retractSolution() {
+    void retractSolution(Claim claim) {
+        solutions.remove(claim);
         lastViolation = previousViolation;
     }
 
@@ -420,15 +422,20 @@ public final class ProofSearch implements Prover {
         return solution;
     }
 
-    /** The first search is short if a full one for the permit's own proof, which is often easier, can still follow. */
+    /**
+     * In a check with long searches, the first one for a conflict is short if a full one for the permit's own proof, which is often
+     * easier, can still follow. Only a shortened search is repeated.
+     */
     private long getConflictSteps(Claim conflict) {
         long steps = Math.clamp(remainingConflictSteps / 2, stepLimit / 256, stepLimit / 4);
-        boolean isFirstSearch = isPermitSearchReduced && !solutions.containsKey(conflict);
-        return isFirstSearch
-                        && remainingConflictSteps > SHORT_SEARCH_STEPS
-                        && Rules.getRule(conflict.rule()).isDefinedOnOneWorld()
-                ? Math.min(steps, FIRST_CONFLICT_STEPS)
-                : steps;
+        if (solutions.containsKey(conflict)) {
+            return wasConflictSearchShortened ? steps : 0;
+        }
+        wasConflictSearchShortened = isPermitSearchReduced
+                && workspace.prefersContraction()
+                && remainingConflictSteps > SHORT_SEARCH_STEPS
+                && Rules.getRule(conflict.rule()).isDefinedOnOneWorld();
+        return wasConflictSearchShortened ? Math.min(steps, FIRST_CONFLICT_STEPS) : steps;
     }
 
     private long getPermitSearchSteps(Claim stillPasses) {

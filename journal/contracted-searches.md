@@ -1,0 +1,99 @@
+# Searches on contracted stations
+
+**Problem.** In 4.0.0 the worst decisions at 4,200 stations cost over 100 full recolorings. A negative answer traversed a whole component, in the prover and again
+in the kernel. A conflict region beyond its step limit became the whole grid, so one dispatched permit at a silent station left distant commands undecided.
+
+**Result.** No request of 18 hard traces is undecided; 4.0.0 left 178. Five traces from new seeds have 2 among 84,383. **The limit of 25 ms for each request, the
+tenfold restoration's mean of 0.2 ms, and "short traces are no slower" are missed.** Steps are exact. Times are thread CPU time on four shared cores, under a load
+average of 20 to 130, and varied twofold between runs.
+
+## Design
+
+A switch that is known and has no permit or trip has one position in every world. `StationComponents` contracts those within each changed station, and
+`GridComponents` joins the results with a flat union-find over the nodes that have a line to another station. One contraction serves the three views in which
+searches get long. The [safety argument](../docs/safety.md#the-contraction) has the conditions.
+
+- **Vertices keep node numbers and exits keep edge numbers,** so the existing searches run on either graph through `Graph`. The prototype had a second set of
+  searches, and a contraction for each view.
+- **A formula is solved on single nodes until one search exceeds 512 visits,** and then again on the contraction. So local proofs keep their supports. Limits of 128 and
+  256 changed the gate's means by under 4%.
+- **The coarse graph** makes the inside of a silent station one vertex. It serves the regions of conflicts and long cuts.
+
+## Each change
+
+Mean steps; maximum in thousands; undecided requests. Changes that were measured together share a row. A blank cell was not run.
+
+| Change | Blackout | Restoration | Mass silence | Half silent | Hot stations |
+| --- | --- | --- | --- | --- | --- |
+| 4.0.0 | 62,787; 2,976; 0 | 3,094; 2,011; 44 | 16,582; 6,814; 124 | 7,319; 656; 7 | |
+| The prototype | 5,560; 1,680; 0 | 1,315; 521; 1 | 7,770; 2,264; 95 | 5,271; 456; 0 | 3,810; 906; 0 |
+| The contraction, coarse regions, no traveling disconnector with a dead end (af57a4e4) | 2,298; 80; 0 | 1,287; 452; 1 | | 2,708; 125; 0 | 3,670; 901; 0 |
+| Short proofs before a coarse region; no support recorded where none was watchable | 2,337; 79; 0 | 1,116; 447; 0 | 3,049; 606; 7 | 3,205; 128; 0 | 3,679; 889; 0 |
+| Directed searches, coarse cuts, one list of loadable disconnectors, supply nodes, two shortcuts (af553acb) | | 1,061; 400; 0 | 2,693; 331; 0 | 2,299; 105; 0 | 1,228; 145; 0 |
+| Two narrower exposures, splits of hard partial cases (f12fa8e1) | | | 2,074; 471; 1 | | |
+| Routes that avoid a zone's barrier | 2,065; 33; 0 | 1,032; 71; 0 | 2,038; 136; 0 | 1,942; 74; 0 | 1,571; 570; 0 |
+| A bypass stated in one frame (01645363) | | 1,032; 71; 0 | | | 1,133; 108; 0 |
+
+Gains of single changes, in thousands of steps for the request that prompted each:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Each side of a long connection heads for the other's station | 377; 503 | 90; 59 |
+| A close loads nothing in a station that no voltage can reach | 707 | 109 |
+| An opening outside every loop of switches removes no bypass | 150 | 29 |
+| The list of loadable disconnectors | 80 | 42 |
+| Cuts on the coarse graph | 361; 436, undecided | 119; 154 |
+| No exposure for an unknown disconnector on the far side, measured with a narrower row that then proved redundant | 407; 724, undecided | 7; 7 |
+| An earthed side must lose its voltage or every possible source | 250; 447, undecided | 40; 14 |
+| Routes that avoid a zone's barrier | 407; 471, undecided | 14; 27 |
+
+## Time
+
+Mean and maximum in ms, each request's least of two or three passes. The 4.0.0 runs had the same machine, at other times.
+
+| Trace | 4.0.0 | Now |
+| --- | --- | --- |
+| Blackout | 22; 1,456 | 1.6; 31 |
+| Blackout at 30 times | | 1.4; 35 |
+| Restoration | 1.1; 911 | 0.27 to 0.37; 14 to 24 |
+| Restoration at 30 times | | 0.30; 68 |
+| Mass silence | 5.4; 1,437 | 0.68; 123 |
+| Half silent | 2.0; 275 | 0.60; 54 |
+| New seeds: restoration, blackout, reclose burst | | 0.34; 15, then 1.3; 38, then 1.0; 41 |
+| New seeds: mass silence, half silent | | 0.74; 629, then 0.80; 904. Each maximum is the undecided request |
+
+The gate's traces all take fewer steps than in 4.0.0. In three simultaneous runs, `islands` was faster, `tenfold` took 397 to 482 us instead of 314 to 335,
+`half-silent-crowded` 364 to 413 instead of 283 to 326, and the ranges of the other six overlap. We did not profile the two; the contraction's upkeep is not counted in steps.
+
+**Verdicts.** Among 249,621 requests compared with 4.0.0, 174 undecided ones are now permitted and 4 refused; no other outcome changed. In 62 refusals by a locked rule,
+a further reason appeared or, once, ended at its short limit. In six traces, all 20,566 violating worlds of commands and conflicts held on single nodes.
+
+## Roofline
+
+A decision needs its local work, about 0.1 ms. One with a global question also needs the contraction to be current: 0.07 to 0.13 ms at 4,200 stations and 0.4 ms at
+12,600, measured in a loop. So the floor of a restoration's mean is about 0.11 ms, and we are at 2.5 to 3.4 times that, with a flat profile. The worst decision needs a
+few coarse regions of 1 to 3 ms each, about 10 ms; restorations and blackouts reach 1.5 to 7 times that, and mass silence 12 to 90 times. Contracting all stations took
+46 to 90 ms, so contexts are prepared, and each check reduces the backlog.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Starting again on the contraction after 512 steps of any kind | Small networks switched too, and their reasons depended on cached proofs |
+| A limit for single nodes that shrinks with the network | Small grids lost their supports and the basis of their permits. Tests now set the limit |
+| The coarse region of an opening before its permits' own proofs | 28% of the restoration's time, and 43% with half silent |
+| Postponing a hard case to look for an easier world | It decided nothing, and one proof rose from 166,000 to 338,000 steps |
+| A short first search for every conflict | A local refusal on 15 switches wasted 10,000 steps and left the first tier. Only checks with long searches do it now |
+| Dead ends as part of a feature | A feature then depended on its frame, and the kernel accepted a forged proof. A second reader found it |
+| A frontier of isolators only | It missed a close behind a line of a large switchyard: a wrong permit, also found by that reader |
+
+We had guessed that the undecided requests were real conflicts that the search could not route. With a limit of 60 million steps, every one that ended was a proof: the
+exposures were too wide. The latitude for ISSUED permits is not used. Its cases became cheap without it, and a verifier could not tell whose proof a change has broken.
+
+## Next steps
+
+- **Reclosing breakers.** `StormBenchmark --trips BLACKOUT --permits 1000 --silent-percent 20` leaves 7 of 3,457 unproven, and voids 82 permits without a proof. The traces have trips, but no such breakers.
+- **Two disjoint paths through a silent area** are still routed greedily and split on collisions. A flow on the coarse graph would find the cut vertex. `undecided.trace.gz` has a case.
+- **Point splits do not backjump,** which caused the other undecided request.
+- **Regions** are a fifth of a restoration. `RecloseCheck` searches them again for each close.
+- `ExposureTable` uses 63 of its 64 groups.
