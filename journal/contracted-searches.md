@@ -47,6 +47,9 @@ Gains of single changes, in thousands of steps for the request that prompted eac
 | An earthed side must lose its voltage or every possible source | 250; 447, undecided | 40; 14 |
 | Routes that avoid a zone's barrier | 407; 471, undecided | 14; 27 |
 
+The routes around a zone's barrier (01645363) first made four seeds of `EvaluatorPropertyTest` undecided: where the narrower filter left no path, no cut proved that, and the search
+had nothing to split on. It now falls back to the plain route, which costs two gate traces at most 10 steps. The hard traces were not replayed after that.
+
 ## Time
 
 Mean and maximum in ms, each request's least of two or three passes. The 4.0.0 runs had the same machine, at other times.

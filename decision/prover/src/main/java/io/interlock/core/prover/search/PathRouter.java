@@ -110,16 +110,24 @@ final class PathRouter {
         }
         BarrierFilter filter = createFilter(cache, atom, barrier);
         SearchGraph graph = new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN);
-        PathSearch search = PathSearch.startWithin(graph, atom, addLargerFrames(cache, graph, atom, filter));
+        IntPredicate narrowFilter = addLargerFrames(cache, graph, atom, filter);
+        PathFinder.Result path = searchPath(cache, PathSearch.startWithin(graph, atom, narrowFilter), atom, barrier);
+        if (!path.isFound() && !narrowFilter.equals(filter)) {
+            // No cut proves that the narrow filter leaves no path, so the search needs a route on which it can split.
+            path = searchPath(cache, PathSearch.startWithin(graph, atom, filter), atom, barrier);
+        }
+        hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
+        return path;
+    }
+
+    private PathFinder.Result searchPath(SearchCache cache, PathSearch search, Atom atom, Barrier barrier) {
         if (budget.advanceSearch(search, 2 * CutSearch.EXACT_VISIT_LIMIT) == PathFinder.Outcome.LIMIT_REACHED
                 && CutSearch.ofStart(cache, atom, barrier).checkOnCoarseGraph()) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
         }
         budget.advanceSearch(search, Long.MAX_VALUE);
-        PathFinder.Result path = search.getResult();
-        hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
         budget.requireSteps();
-        return path;
+        return search.getResult();
     }
 
     /** The path also exists in the larger view of a negative literal, where more nodes certainly reach what it must avoid. */
