@@ -115,3 +115,17 @@ This has one writer, contracted stations, the faster takeover, local reads and 1
 
 **Next.** Record the state thread during large reclosing, as above: start a flight recording in each replica with `jcmd`, and keep the samples of the thread `state`. Then run every case three times on
 separate hosts, the standard size included. Find what allocates 160 MB a second on the state thread under routine load. Reads need the steps in [local reads](local-reads.md).
+
+## Against 4.0.0 (250ac631)
+
+The large restoration on one generated model without auto-reclose (seed 8123), with 500 holds and 10,000 tags, for 15 s after a warm-up of 12 s. The versions alternated three times on an idle
+machine with 32 cores. A failed request counts as 10 s.
+
+| Version | p50 | p99 | Failed, of about 14,100 | Undecided | Cores of all replicas |
+| --- | --- | --- | --- | --- | --- |
+| 4.0.0 | no result in 135 s; 8.1; 8.2 | 82; 205 | 0; 0 | 3; 6 | 10.4; 10.5 |
+| 250ac631 | 17; 9.3; 16 | **failed**; 122; **failed** | **415**; 0; **347** | 2; 1; 0 | 9.8; 8.3; 8.4 |
+
+**This is a regression: two of three runs failed 2.5 and 2.9% of their requests,** and 4.0.0 failed none in the two runs that finished. The host delayed the cores in its first run.
+The single run of 50c72082 above did not show it. The breakdowns of these runs were not kept. Needless changes of the leader are the first suspect: the suspicion timeout is now below this size's
+collector pauses, its longest decisions (38 to 54 ms) exceed the stall timeout of 35 ms, and a paused leader fails 13% of the requests around it.
