@@ -1,0 +1,17 @@
+# lagging-station-records: `FaultRunTest.serviceKeepsItsPromisesUnderFaults` fails (open)
+
+- **Symptom:** `TRIP_RECORDS` has a surplus opening, always at S1, which speaks IEC 104 behind the proxy. Some runs fail `OPENING_EXCEPTION`, because an opening is refused with `ADDRESS_UNVERIFIED`.
+- **In the suite,** where it runs beside the system tests, it failed in all four runs that reached it (6813e8ce, 507d4e50, a475953a, 250ac631). Only the last had the machine to itself.
+  Release 4.0.0 passed the suite when it was released; that was not repeated.
+- **Alone on eight cores,** 250ac631 violated one of those promises in 1 of 6 runs (`TRIP_RECORDS`), and 4.0.0 in 1 of 6 (`OPENING_EXCEPTION`). So both versions have such faults, and a regression is neither shown
+  nor excluded. Eight runs on four cores each gave no result in 125 s.
+- **The one record that was read:** S1's polls went unanswered, and the leader changed its gateway twice within 3 s. The field opened the breaker once, by command. The log has OPEN, and 0.6 s later CLOSE and OPEN
+  in one entry. That is the pattern of [overflow-repeats-trip](overflow-repeats-trip.md); whether the RTU overflowed was not checked.
+- **Suspects for the rate in the suite, none tested:** the retention of events and the profiles that simulated stations now declare (568aac68: S1 is `perConnection` with `maxCacheAgeMs` 0), and the CPU time and
+  elections of the shorter suspicion timeout in all clusters of the suite (a6d6295d).
+- **Rejected:** Excusing the two promises, or running the test without its neighbors. Either would let it pass with the faults still there.
+- **Test:** That test, which is unchanged. No deterministic one exists, because the cause is unknown.
+- **Next:** Keep the records of failing runs, and trace the leader's `MovementSequence` and the address suspicion. A run takes about 90 s:
+
+      scripts/fault-check --directory=DIRECTORY --stations=12 --replicas=3 --update-rate=1000 --command-rate=10 --duration=10 --skip-expiry \
+          --iec104-percent=50 --faults=4 --planned-outages --kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE
