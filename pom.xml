@@ -50,6 +50,8 @@
     <errorprone.options>-XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
     <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
     <powsybl.version>7.5.1</powsybl.version>
+    <!-- Modules whose tests take minutes set 0.125C, which is one test process for each eight cores. -->
+    <forkCount>1</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -227,7 +229,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>

@@ -10,6 +10,10 @@
   <artifactId>interlock-decider</artifactId>
   <description>Decides each request and input on the state, and verifies logged decisions.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>

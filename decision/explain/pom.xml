@@ -10,6 +10,10 @@
   <artifactId>interlock-explain</artifactId>
   <description>Verdicts, and the explanation of a refusal or a permit.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>

@@ -10,6 +10,10 @@
   <artifactId>interlock-planning</artifactId>
   <description>Checks schedules, and plans outages, restoration of supply and remedies.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>

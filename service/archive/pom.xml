@@ -10,6 +10,10 @@
   <artifactId>interlock-archive</artifactId>
   <description>Decision archive, telemetry history and offline audit.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>

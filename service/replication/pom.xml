@@ -10,6 +10,10 @@
   <artifactId>interlock-replication</artifactId>
   <description>Replicated log: consensus, durable storage and recovery.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>

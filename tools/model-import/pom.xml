@@ -10,6 +10,10 @@
   <artifactId>interlock-model-import</artifactId>
   <description>IIDM and CGMES import.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
