@@ -27,6 +27,7 @@
     <module>service/console</module>
     <module>service/gateway</module>
     <module>service/iec104</module>
+    <module>service/dnp3</module>
     <module>tools/client</module>
     <module>tools/cli</module>
     <module>tools/deployment</module>

@@ -28,6 +28,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Failure detection and elections](failure-detection.md)
 - [Fault harness](fault-harness.md)
 - [The field path](field-path.md)
+- [DNP3](dnp3.md)
 - [Field simulator and workload](field-simulator.md)
 - [Format level](format-level.md)
 - [Freshness of readings](freshness.md)

@@ -17,6 +17,12 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-dnp3</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,0 +1,2 @@
+/** Application fragments, their objects, and the encoding of both. */
+package io.interlock.dnp3.application;
