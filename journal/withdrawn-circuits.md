@@ -27,5 +27,19 @@ and of a quarter of the other open switches, and every 50th tripped breaker is w
 | 420 | storm, 50% silent | 68 | 12,016 | 35,553 | 2,138 | 779 | 1,499 |
 | 4,200 | storm, 50% silent | 66 | 1,049 | 200,338 | 130 | 990 | 2,803 |
 
-**Open.** The maxima grow with the grid, up to 40 ms, probably because a close beside silent stations may energize all that lies behind them. These visits do not count as steps,
-so the state thread does not hand such a request to a worker. With few withdrawals, a search from their side would be shorter; it was not built.
+## Large regions
+
+**Problem.** `scripts/hard-traffic large reclosing` failed 79% of its requests, with decisions of up to 552 ms. We had suspected the kernel: dispatched permits, a cold
+contraction, the upkeep of indexes. A flight recording showed the kernel at 5% of the state thread, and the search for the **note** at 80%; also at 85% of the workers.
+Each permitted close in the dead area, which has 1,680 stations, crossed it up to eight times with hash sets. No trace showed that, because replays omitted this search,
+and no limit stopped it, because it counted no steps. The table above has no blackout.
+
+**Design.** `EnergizedEndSearch` gives each region 512 visits on single nodes, and then continues on the kernel's [contraction](contracted-searches.md).
+
+- A large region is not listed. The nodes around each restricted switch are tested for being in it, after the 128 nearest ones. The state indexes trips and withdrawals for that.
+- The region without a supply is searched from those nodes. So a close beside a silent area crosses it only if a restricted switch is in it.
+- The note's search ends at its third switch, and an order's at the first.
+- The visits count as steps, and replays include the note's search. Plans keep single nodes, since they know further energized nodes.
+- `SupplySearch` allocated bit sets as large as the grid for each close. They are sparse now.
+
+`CircuitSearchTest` compares both graphs on random networks.

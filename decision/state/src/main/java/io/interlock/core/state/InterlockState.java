@@ -49,6 +49,7 @@ import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TimedTable;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -423,6 +424,11 @@ public final class InterlockState implements OrderContext {
                 getTables(),
                 device,
                 orders.getMark(getModel().getPoints().getId(device)).withdrawal());
+    }
+
+    @Override
+    public IntList listTrippedSwitches() {
+        return OpenSwitches.listTrippedSwitches(getSupervision());
     }
 
     @Override

@@ -5,7 +5,11 @@ enum HardCase {
     ROUTINE(Condition.NORMAL, Focus.GRID, 0, 600, 2_000),
     /** Operators reclose around a dead area and between islands. */
     BLACKOUT(Condition.BLACKOUT, Focus.GRID, 0, 600, 8_000),
+    /** As {@code bench --scenario reclosing}: most tripped breakers have a permit, and the dead area stays dead. */
+    RECLOSING(Condition.BLACKOUT, Focus.BLACKOUT_BOUNDARY, 0, 800, 2_000),
     DEAD_AREA(Condition.BLACKOUT, Focus.DEAD_AREA, 0, 600, 8_000),
+    /** Each tripped line breaker may reclose for 32 s, and the storm's own have just tripped. */
+    AUTO_RECLOSE(Condition.STORM, Focus.GRID, 20, 600, 8_000),
     RESTORATION(Condition.STORM, Focus.GRID, 20, 600, 8_000),
     HALF_SILENT(Condition.STORM, Focus.GRID, 50, 600, 8_000),
     /** After three fifths of the time, half of the stations fall silent under their permits. */
@@ -39,6 +43,8 @@ enum HardCase {
         GRID,
         DEAD_AREA,
         TRIPPED_BREAKERS,
+        /** A quarter of the commands close a tripped breaker and are cancelled late. The others are routine. */
+        BLACKOUT_BOUNDARY,
         /** The five largest stations that report. */
         HOT_STATIONS
     }

@@ -9,6 +9,7 @@ import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelBuilder;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
@@ -51,6 +52,8 @@ record Trace(GridModel model, List<Event> events) {
         HOLD,
         /** A breaker whose trip is reported. */
         TRIP,
+        /** A breaker, and whether its auto-reclose can still follow. */
+        RECLOSE_WINDOW,
         /** The network version of the changes that follow. */
         VERSION,
         /** A command, and for a dispatch the permit id. */
@@ -59,7 +62,12 @@ record Trace(GridModel model, List<Event> events) {
 
     sealed interface Event {}
 
-    record Change(Consumer<TopologyState> action) implements Event {}
+    /** {@code trippedBreaker} is {@link IdIndex#ABSENT} unless the change reports a trip. */
+    record Change(Consumer<TopologyState> action, int trippedBreaker) implements Event {
+        Change(Consumer<TopologyState> action) {
+            this(action, IdIndex.ABSENT);
+        }
+    }
 
     record Request(Command command, @Nullable String permitId) implements Event {}
 
@@ -141,7 +149,11 @@ record Trace(GridModel model, List<Event> events) {
                 }
                 case TRIP -> {
                     RecentTrips.Trip trip = new RecentTrips.Trip(index, version);
-                    yield new Change(state -> state.getRecentTrips().addTrip(trip));
+                    yield new Change(state -> state.getRecentTrips().addTrip(trip), index);
+                }
+                case RECLOSE_WINDOW -> {
+                    boolean isReclosing = Boolean.parseBoolean(words[2]);
+                    yield new Change(state -> state.setReclosing(index, isReclosing));
                 }
                 case REQUEST -> new Request(parseCommand(words), words.length > 4 ? words[4] : null);
             };

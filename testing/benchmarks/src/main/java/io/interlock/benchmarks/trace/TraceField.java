@@ -2,6 +2,7 @@ package io.interlock.benchmarks.trace;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.LineEndBreakers;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.generator.physics.Outages;
@@ -25,6 +26,8 @@ final class TraceField {
     /** On average, each station that is silent by itself is replaced by another after this time. */
     private static final double SILENCE_PERIOD_MS = 60_000;
 
+    private static final long RECLOSE_WINDOW_MS = 32_000;
+
     final IntList trippedBreakers = new IntArrayList();
     private final TraceWriter writer;
     private final TraceTimeline events;
@@ -32,6 +35,7 @@ final class TraceField {
     private final GridModel model;
     private final PhysicalGrid grid;
     private final BitSet silentStations = new BitSet();
+    private final BitSet autoReclosingBreakers = new BitSet();
     private final BitSet badDevices = new BitSet();
     private final BitSet travelingDevices = new BitSet();
     private final Int2ObjectMap<List<Runnable>> completionsByStation = new Int2ObjectOpenHashMap<>();
@@ -83,6 +87,13 @@ final class TraceField {
             events.scheduleRepeatedEvent(SILENCE_PERIOD_MS / scattered.size(), () -> replaceSilentStation(scattered));
         }
         events.scheduleRepeatedEvent(LINE_TRIP_PERIOD_MS / definition.lines().size(), () -> tripLine(true));
+    }
+
+    /** Gives each line breaker an auto-reclose, and starts its window for those that have tripped. */
+    void enableAutoReclose() {
+        LineEndBreakers.findBreakers(model, node -> false)
+                .forEach(id -> autoReclosingBreakers.set(model.getPoints().requireIndex(id)));
+        trippedBreakers.forEach(this::startRecloseWindow);
     }
 
     void silenceHalfOfTheStations() {
@@ -147,6 +158,14 @@ final class TraceField {
         moveDevice(breaker, false);
         if (!isSilent(model.getPointStation(breaker))) {
             writer.writeTrip(breaker);
+            startRecloseWindow(breaker);
+        }
+    }
+
+    private void startRecloseWindow(int breaker) {
+        if (autoReclosingBreakers.get(breaker)) {
+            writer.writeRecloseWindow(breaker, true);
+            events.scheduleEvent(RECLOSE_WINDOW_MS, () -> writer.writeRecloseWindow(breaker, false));
         }
     }
 

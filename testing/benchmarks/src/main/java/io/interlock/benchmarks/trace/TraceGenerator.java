@@ -59,6 +59,8 @@ public final class TraceGenerator implements Callable<Integer> {
             long faultTimeMs = events.getDurationMs() * 3 / 5;
             if (hardCase == HardCase.MASS_SILENCE) {
                 events.scheduleEvent(faultTimeMs, field::silenceHalfOfTheStations);
+            } else if (hardCase == HardCase.AUTO_RECLOSE) {
+                field.enableAutoReclose();
             } else if (hardCase == HardCase.MASS_TRIP) {
                 int lineCount = model.getDefinition().lines().size() / 10;
                 events.scheduleEvent(

@@ -13,6 +13,7 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.TopologyState;
 import java.util.ArrayDeque;
@@ -67,8 +68,13 @@ final class TraceOperators {
 
     /** Of ten commands, one moves any switch, one opens a breaker, three reclose a tripped one, and five are steps of jobs. */
     void sendCommand() {
+        if (hardCase.focus == Focus.BLACKOUT_BOUNDARY && random.nextInt(4) == 0) {
+            requestUnusedPermit();
+            return;
+        }
         int kind = hardCase.focus == Focus.TRIPPED_BREAKERS ? 2 : random.nextInt(10);
-        boolean recloses = kind >= 2 && kind <= 4 && !field.trippedBreakers.isEmpty();
+        boolean recloses =
+                kind >= 2 && kind <= 4 && hardCase.focus != Focus.BLACKOUT_BOUNDARY && !field.trippedBreakers.isEmpty();
         Deque<Integer> job = new ArrayDeque<>();
         for (int count = 0; count < MAX_DRAW_COUNT && job.isEmpty(); count++) {
             int device = drawDevice();
@@ -94,9 +100,27 @@ final class TraceOperators {
         requestPermit(new Command(toggle.device(), toggle.action(), synchronizes), job);
     }
 
+    /** Each permit lasts until nine tenths of the tripped breakers have had a request. */
+    private void requestUnusedPermit() {
+        int device = field.trippedBreakers.getInt(random.nextInt(field.trippedBreakers.size()));
+        for (int count = 0; count < MAX_DRAW_COUNT && state.getStatus(device) != 0; count++) {
+            device = field.trippedBreakers.getInt(random.nextInt(field.trippedBreakers.size()));
+        }
+        Command command = new Command(device, Action.CLOSE, false);
+        writer.writeRequest(command, null);
+        if (applyVerdict(evaluator.checkCommand(command))) {
+            String permitId = "P" + events.getVersion();
+            putPermit(permitId, command, Phase.ISSUED, events.getVersion());
+            double requestsPerSecond =
+                    hardCase.commandsPerSecond / 4.0 * model.getStations().size() / HardCase.STATION_COUNT;
+            long ageMs = (long) (900 * field.trippedBreakers.size() / requestsPerSecond);
+            events.scheduleEvent(Math.min(ageMs, PERMIT_LIFETIME_MS), () -> removePermit(permitId));
+        }
+    }
+
     private IntStream streamFocusDevices() {
         return switch (hardCase.focus) {
-            case GRID -> IntStream.empty();
+            case GRID, BLACKOUT_BOUNDARY -> IntStream.empty();
             case TRIPPED_BREAKERS ->
                 field.trippedBreakers
                         .intStream()

@@ -105,6 +105,9 @@ public final class TraceRecorder implements Callable<Integer> {
             IntSortedSet points = keys.headSet(state.getNodeKey(0));
             points.forEach(point -> writePermitChanges(point, state.getOutstanding(point)));
             points.forEach(point -> writer.writeReading(point, state.getReading(point)));
+            points.intStream()
+                    .filter(point -> state.isReclosing(point) != recorded.isReclosing(point))
+                    .forEach(point -> writer.writeRecloseWindow(point, state.isReclosing(point)));
             for (int key : keys.subSet(
                     state.getNodeKey(0), state.getNodeKey(model.getNodes().size()))) {
                 int section = model.getNodeSection(key - state.getNodeKey(0));

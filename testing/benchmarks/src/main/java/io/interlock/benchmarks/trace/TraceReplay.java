@@ -21,6 +21,7 @@ record TraceReplay(long[] stepCounts, long[] cpuTimesNs, long allocatedBytes, in
     static TraceReplay replayTrace(Trace trace) {
         TopologyState state = Grids.createNormalState(trace.model());
         CommandEvaluator evaluator = new CommandEvaluator(state, RuleModes.DEFAULTS, point -> 100);
+        TripNotes notes = new TripNotes(state);
         LongList stepCounts = new LongArrayList();
         LongList cpuTimesNs = new LongArrayList();
         long allocatedBytes = 0;
@@ -28,7 +29,10 @@ record TraceReplay(long[] stepCounts, long[] cpuTimesNs, long allocatedBytes, in
         int undecidedCount = 0;
         for (Trace.Event event : trace.events()) {
             switch (event) {
-                case Trace.Change change -> change.action().accept(state);
+                case Trace.Change change -> {
+                    change.action().accept(state);
+                    notes.applyChange(change);
+                }
                 case Trace.Request(Command command, String permitId) -> {
                     if (stepCounts.isEmpty()) {
                         // A replica prepares its contexts before it decides.
@@ -38,6 +42,9 @@ record TraceReplay(long[] stepCounts, long[] cpuTimesNs, long allocatedBytes, in
                     allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
                     long startNs = THREADS.getCurrentThreadCpuTime();
                     Verdict verdict = Grids.decideCommand(evaluator, trace.model(), command, permitId);
+                    if (verdict.approval() != null) {
+                        var unused = notes.findNotedBreakers(command);
+                    }
                     cpuTimesNs.add(THREADS.getCurrentThreadCpuTime() - startNs);
                     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
                     stepCounts.add(state.getWorkMeter().getStepCount() - firstStep);

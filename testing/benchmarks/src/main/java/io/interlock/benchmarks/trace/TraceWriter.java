@@ -53,6 +53,10 @@ final class TraceWriter implements AutoCloseable {
         writeEvent(EventType.TRIP, breaker);
     }
 
+    void writeRecloseWindow(int breaker, boolean isReclosing) {
+        writeEvent(EventType.RECLOSE_WINDOW, breaker, isReclosing);
+    }
+
     void writeHold(int section, boolean isHeld) {
         writeEvent(EventType.HOLD, section, isHeld);
     }

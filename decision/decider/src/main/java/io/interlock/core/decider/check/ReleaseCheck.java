@@ -18,6 +18,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.order.RestrictedSwitches;
 import io.interlock.core.state.supervision.OpenSwitches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -25,7 +26,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -91,7 +91,7 @@ final class ReleaseCheck {
      * an end that is found with some switches all open, and with them all closed, is found in each mix of their positions.
      */
     private List<WithdrawnEnd> findWithdrawnEnds(int device) {
-        IntSet ends = findEnds(new CircuitSearch(topology), device, this::isWithdrawn);
+        IntSet ends = findWithdrawals(new CircuitSearch(topology), device);
         List<Assumption> assumptions = new ArrayList<>();
         for (int flags : ends.isEmpty() ? new int[0] : new int[] {Status.UNKNOWN, Status.UNKNOWN | Status.PERMITS}) {
             assumptions.add(assumePositions(device, flags, false));
@@ -110,7 +110,7 @@ final class ReleaseCheck {
             assumedSwitches.add(other);
             return isClosed ? Status.ACTIVE : 0;
         });
-        return new Assumption(findEnds(search, device, this::isWithdrawn), assumedSwitches, flags, isClosed);
+        return new Assumption(findWithdrawals(search, device), assumedSwitches, flags, isClosed);
     }
 
     private WithdrawnEnd describeEnd(int end, List<Assumption> assumptions) {
@@ -130,28 +130,32 @@ final class ReleaseCheck {
 
     /** The search takes unknown switches as open, since it runs for every permit, and would otherwise span all silent stations. */
     private List<String> listTripNotes(int device, RuleMode mode) {
-        CircuitSearch search = CircuitSearch.assumeStatuses(
-                topology, other -> (topology.getStatus(other) & Status.UNKNOWN) == 0 ? topology.getStatus(other) : 0);
         IntPredicate isNoted = other -> isWithdrawn(other)
                 ? mode == RuleMode.DO_NOT_CHECK
                 : topology.getReading(other) != Reading.CLOSED
                         && OpenSwitches.hasUnreleasedTrip(state.getSupervision(), state.getTables(), other);
-        return findEnds(search, device, isNoted)
+        RestrictedSwitches switches = RestrictedSwitches.amongWithdrawalsAndTrips(
+                state, isNoted.and(other -> OrderRules.findRestriction(state, other) != null));
+        return findEnds(CircuitSearch.assumeUnknownSwitchesOpen(topology), device, switches, MAX_NOTE_COUNT)
                 .intStream()
                 .mapToObj(end -> OrderRules.findRestriction(state, end))
-                .filter(Objects::nonNull)
                 .limit(MAX_NOTE_COUNT)
                 .map(statement -> "Warning: this close may energize a faulted circuit. " + statement)
                 .toList();
     }
 
+    private IntSet findWithdrawals(CircuitSearch search, int device) {
+        return findEnds(
+                search, device, RestrictedSwitches.amongWithdrawals(state, this::isWithdrawn), Integer.MAX_VALUE);
+    }
+
     /** The commanded switch counts even if it energizes nothing, because closing it ends its restriction. */
-    private static IntSet findEnds(CircuitSearch search, int device, IntPredicate isRestricted) {
+    private static IntSet findEnds(CircuitSearch search, int device, RestrictedSwitches switches, int maxCount) {
         IntSet ends = new IntLinkedOpenHashSet();
-        if (isRestricted.test(device)) {
+        if (switches.isRestricted().test(device)) {
             ends.add(device);
         }
-        ends.addAll(search.findRestrictedEnds(device, isRestricted));
+        ends.addAll(search.findRestrictedEnds(device, switches, maxCount));
         return ends;
     }
 

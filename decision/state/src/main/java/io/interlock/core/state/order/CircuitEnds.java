@@ -39,38 +39,61 @@ final class CircuitEnds {
      * than finding those ends, and visits each node once in all its calls.
      */
     IntPredicate createEndFilter(IntPredicate isIncluded) {
-        IntSet visitedNodes = new IntOpenHashSet();
-        IntSet matchingNodes = new IntOpenHashSet();
+        SparseBitSet visitedNodes = new SparseBitSet();
+        SparseBitSet matchingNodes = new SparseBitSet();
         return start -> {
-            if (visitedNodes.add(start)) {
-                IntList nodes = IntArrayList.of(start);
-                boolean isFound = false;
-                Adjacency adjacency = graph.adjacency;
-                for (int index = 0; index < nodes.size(); index++) {
-                    int node = nodes.getInt(index);
-                    for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                        if (adjacency.getKind(edge).isSwitch()) {
-                            int device = adjacency.getElement(edge);
-                            isFound = isFound || isIncluded.test(device);
-                            if (!model.getSwitchKind(device).isLoadBreaking()
-                                    && visitedNodes.add(adjacency.getTarget(edge))) {
-                                nodes.add(adjacency.getTarget(edge));
-                            }
-                        }
-                    }
-                }
-                if (isFound) {
-                    matchingNodes.addAll(nodes);
+            IntList nodes = collectGroup(start, visitedNodes);
+            for (int index = 0; index < nodes.size(); index++) {
+                if (hasSwitch(nodes.getInt(index), isIncluded)) {
+                    nodes.forEach(matchingNodes::addElement);
+                    break;
                 }
             }
-            return matchingNodes.contains(start);
+            return matchingNodes.containsElement(start);
         };
     }
 
+    /** Returns each node that passes the {@link #createEndFilter} of {@code devices} once. */
+    IntStream streamEndNodes(IntStream devices) {
+        SparseBitSet visitedNodes = new SparseBitSet();
+        return devices.flatMap(graph::getTerminals)
+                .flatMap(node -> collectGroup(node, visitedNodes).intStream());
+    }
+
+    /** Returns the nodes that disconnectors in any position join to {@code start}, or none if {@code visitedNodes} has them. */
+    private IntList collectGroup(int start, SparseBitSet visitedNodes) {
+        if (!visitedNodes.addElement(start)) {
+            return IntList.of();
+        }
+        IntList nodes = IntArrayList.of(start);
+        Adjacency adjacency = graph.adjacency;
+        for (int index = 0; index < nodes.size(); index++) {
+            int node = nodes.getInt(index);
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (adjacency.getKind(edge).isSwitch()
+                        && !model.getSwitchKind(adjacency.getElement(edge)).isLoadBreaking()
+                        && visitedNodes.addElement(adjacency.getTarget(edge))) {
+                    nodes.add(adjacency.getTarget(edge));
+                }
+            }
+        }
+        graph.addVisits(nodes.size());
+        return nodes;
+    }
+
+    private boolean hasSwitch(int node, IntPredicate isIncluded) {
+        Adjacency adjacency = graph.adjacency;
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            if (adjacency.getKind(edge).isSwitch() && isIncluded.test(adjacency.getElement(edge))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** An import may reduce a tie line to a source. Returns the breakers at such an end, except those of other circuits. */
-    IntStream findTieBreakers(IntStream zone) {
-        return zone.filter(graph::hasSource)
-                .flatMap(this::findCircuitEndNodes)
+    IntStream findTieBreakers(int sourceNode) {
+        return findCircuitEndNodes(sourceNode)
                 .flatMap(node -> graph.getSwitches(node).filter(device -> isSharedEndBreaker(device, node)));
     }
 

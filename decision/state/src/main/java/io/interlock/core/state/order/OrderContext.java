@@ -6,6 +6,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.User;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the replicated state that orders depend on. */
@@ -26,6 +27,9 @@ public interface OrderContext {
 
     @Nullable
     OpenSwitch findOpenSwitch(int device);
+
+    /** Returns, in ascending order, at least the switches with an unreleased trip. */
+    IntList listTrippedSwitches();
 
     /** Returns the withdrawal of the release of {@code device}, unless its last known position is CLOSED. */
     OpenSwitch.@Nullable Withdrawal findWithdrawal(int device);

@@ -92,8 +92,10 @@ public final class OrderRules {
         if (isRestricted.test(device)) {
             return findRestriction(state, device) + " A plan or order closes it only after a release.";
         }
-        OptionalInt end =
-                circuits.findRestrictedEnds(device, isRestricted).intStream().findFirst();
+        OptionalInt end = circuits.findRestrictedEnds(
+                        device, RestrictedSwitches.amongWithdrawalsAndTrips(state, isRestricted), 1)
+                .intStream()
+                .findFirst();
         return end.isEmpty()
                 ? null
                 : "%s Closing %s may energize its circuit, which a plan or order does only after a release."

@@ -56,7 +56,7 @@ public final class OrderTable {
     private PMap<String, OrderUsage> usageByAuthor = HashTreePMap.empty();
     private OrderUsage totalUsage = OrderUsage.NONE;
     private PMap<String, SwitchMark> marks = HashTreePMap.empty();
-    private int withdrawalCount;
+    private PSortedSet<String> withdrawnDevices = TreePSet.empty();
 
     /** Restores the results of {@link #getOrders} and {@link #getMarks}. */
     public OrderTable(List<SwitchingOrder> orders, List<SwitchMark> marks, int formatLevel) {
@@ -81,7 +81,7 @@ public final class OrderTable {
         usageByAuthor = other.usageByAuthor;
         totalUsage = other.totalUsage;
         marks = other.marks;
-        withdrawalCount = other.withdrawalCount;
+        withdrawnDevices = other.withdrawnDevices;
     }
 
     /** Returns the active orders by age, then the ended ones. */
@@ -114,7 +114,12 @@ public final class OrderTable {
     }
 
     public boolean hasWithdrawals() {
-        return withdrawalCount > 0;
+        return !withdrawnDevices.isEmpty();
+    }
+
+    /** Returns the ids of the switches whose mark has a withdrawal. */
+    PSortedSet<String> getWithdrawnDevices() {
+        return withdrawnDevices;
     }
 
     public SwitchMark getMark(String device) {
@@ -153,8 +158,9 @@ public final class OrderTable {
     }
 
     void storeMark(SwitchMark mark) {
-        withdrawalCount +=
-                (mark.withdrawal() == null ? 0 : 1) - (getMark(mark.device()).withdrawal() == null ? 0 : 1);
+        withdrawnDevices = mark.withdrawal() == null
+                ? withdrawnDevices.minus(mark.device())
+                : withdrawnDevices.plus(mark.device());
         marks = mark.withdrawal() == null && mark.approvedMove() == null
                 ? marks.minus(mark.device())
                 : marks.plus(mark.device(), mark);

@@ -1,10 +1,8 @@
 package io.interlock.core.state.order;
 
-import io.interlock.core.model.Adjacency;
-import io.interlock.core.model.EdgeKind;
+import io.interlock.core.kernel.logic.EdgeRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**
@@ -12,34 +10,32 @@ import java.util.function.IntPredicate;
  * most once, so the readings must not change between them.
  */
 final class SupplySearch {
-    private final Adjacency adjacency;
+    private final SwitchGraph graph;
     private final IntPredicate isPassable;
-    private final IntPredicate isSupply;
-    private final BitSet visitedNodes = new BitSet();
-    private final BitSet suppliedNodes = new BitSet();
+    private final SparseBitSet visitedNodes = new SparseBitSet();
+    private final SparseBitSet suppliedNodes = new SparseBitSet();
 
-    SupplySearch(Adjacency adjacency, IntPredicate isPassable, IntPredicate isSupply) {
-        this.adjacency = adjacency;
+    SupplySearch(SwitchGraph graph, IntPredicate isPassable) {
+        this.graph = graph;
         this.isPassable = isPassable;
-        this.isSupply = isSupply;
     }
 
     boolean reachesSupply(int start) {
         searchComponent(start);
-        return suppliedNodes.get(start);
+        return suppliedNodes.containsElement(start);
     }
 
     /** Returns the component of {@code start} if it has no supply and no earlier call has visited it; else no node. */
     IntList searchComponent(int start) {
-        if (visitedNodes.get(start)) {
+        if (!visitedNodes.addElement(start)) {
             return IntList.of();
         }
         IntList queue = new IntArrayList(4);
         queue.add(start);
-        visitedNodes.set(start);
+
         for (int index = 0; index < queue.size(); index++) {
-            if (isSupply.test(queue.getInt(index)) || expandNode(queue, index)) {
-                queue.forEach(suppliedNodes::set);
+            if (graph.isSupplied.test(queue.getInt(index)) || expandNode(queue, index)) {
+                queue.forEach(suppliedNodes::addElement);
                 return IntList.of();
             }
         }
@@ -51,17 +47,16 @@ final class SupplySearch {
      * neighbor that is closer to a source comes next.
      */
     private boolean expandNode(IntList queue, int index) {
-        int node = queue.getInt(index);
-        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-            EdgeKind kind = adjacency.getKind(edge);
-            int neighbor = adjacency.getTarget(edge);
-            if (kind.isSwitch() ? isPassable.test(adjacency.getElement(edge)) : kind != EdgeKind.EXTERNAL) {
-                if (suppliedNodes.get(neighbor)) {
+        EdgeRange exits = graph.selectExits(queue.getInt(index));
+        for (int exit = exits.getFirstIndex(); exit < exits.getEndIndex(); exit++) {
+            int edge = exits.getEdge(exit);
+            if (graph.canPass(edge, isPassable)) {
+                int neighbor = graph.findTarget(edge);
+                if (suppliedNodes.containsElement(neighbor)) {
                     return true;
-                } else if (!visitedNodes.get(neighbor)) {
-                    visitedNodes.set(neighbor);
+                } else if (visitedNodes.addElement(neighbor)) {
                     queue.add(
-                            adjacency.getSourcewardBit(edge) == 0 || index + 1 == queue.size()
+                            graph.adjacency.getSourcewardBit(edge) == 0 || index + 1 == queue.size()
                                     ? neighbor
                                     : queue.set(index + 1, neighbor));
                 }

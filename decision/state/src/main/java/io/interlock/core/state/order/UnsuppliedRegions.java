@@ -1,5 +1,6 @@
 package io.interlock.core.state.order;
 
+import io.interlock.core.kernel.logic.EdgeRange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,9 +22,8 @@ final class UnsuppliedRegions {
     UnsuppliedRegions(SwitchGraph graph, IntPredicate isIncluded) {
         this.graph = graph;
         isPassable = device -> graph.mayConduct(device) && isIncluded.test(device);
-        certainSearch = new SupplySearch(
-                graph.adjacency, device -> graph.isClosed(device) && isIncluded.test(device), graph.isSupplied);
-        possibleSearch = new SupplySearch(graph.adjacency, isPassable, graph.isSupplied);
+        certainSearch = new SupplySearch(graph, device -> graph.isClosed(device) && isIncluded.test(device));
+        possibleSearch = new SupplySearch(graph, isPassable);
     }
 
     /**
@@ -41,17 +41,22 @@ final class UnsuppliedRegions {
             for (int number = 0; number < component.size(); number++) {
                 int node = component.getInt(number);
                 unsupplied.add(node);
-                for (int edge = graph.adjacency.getFirstEdge(node);
-                        edge < graph.adjacency.getFirstEdge(node + 1);
-                        edge++) {
+                EdgeRange exits = graph.selectExits(node);
+                for (int exit = exits.getFirstIndex(); exit < exits.getEndIndex(); exit++) {
+                    int edge = exits.getEdge(exit);
                     if (graph.adjacency.getKind(edge).isSwitch() && isPassable.test(graph.adjacency.getElement(edge))) {
                         switchConsumer.accept(graph.adjacency.getElement(edge));
-                        queue.add(graph.adjacency.getTarget(edge));
+                        queue.add(graph.findTarget(edge));
                     }
                 }
             }
         }
         return unsupplied;
+    }
+
+    /** Returns whether {@link #collectNodes} would return {@code node}, which no later call then does. */
+    boolean takeIfUnsupplied(int node) {
+        return !takeComponent(node, true).isEmpty();
     }
 
     /** Returns the certain component of {@code node}, or no node if it is supplied or was taken before. */

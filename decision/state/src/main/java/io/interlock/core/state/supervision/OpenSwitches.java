@@ -11,6 +11,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.table.NetworkTables;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /** Why each switch is open, and who has released it. The release is part of its history, so a movement ends it. */
@@ -72,7 +73,12 @@ public final class OpenSwitches {
         return supervision.points.getHistory(device).releasedBy() != null;
     }
 
-    private static boolean hasTripped(SwitchKind kind, PointHistory history) {
+    /** Returns, in ascending order, the switches whose last movement is a trip that nobody has released. */
+    public static IntList listTrippedSwitches(Supervision supervision) {
+        return supervision.points.listTrippedSwitches();
+    }
+
+    static boolean hasTripped(SwitchKind kind, PointHistory history) {
         return history.lastMovement() != null
                 && isTrip(requireNonNullElse(history.kindAtMovement(), kind), history.lastMovement());
     }

@@ -1,12 +1,14 @@
 package io.interlock.core.state.supervision;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.storage.PagedIntSet;
 import io.interlock.core.kernel.storage.PagedObjectArray;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
@@ -18,22 +20,26 @@ import org.jspecify.annotations.Nullable;
 final class PointHistoryTable {
     private final GridModel model;
     private final PagedObjectArray<PointHistory> histories;
+    private final PagedIntSet trippedSwitches;
 
     /** Every point of {@code histories} must be in {@code model}. */
     static PointHistoryTable loadTable(GridModel model, List<PointHistory> histories) {
         PointHistoryTable table = new PointHistoryTable(
-                model, new PagedObjectArray<>(model.getPoints().size()));
+                model,
+                new PagedObjectArray<>(model.getPoints().size()),
+                new PagedIntSet(model.getPoints().size()));
         histories.forEach(history -> table.setHistory(model.getPoints().requireIndex(history.point()), history));
         return table;
     }
 
-    private PointHistoryTable(GridModel model, PagedObjectArray<PointHistory> histories) {
+    private PointHistoryTable(GridModel model, PagedObjectArray<PointHistory> histories, PagedIntSet trippedSwitches) {
+        this.trippedSwitches = trippedSwitches;
         this.model = model;
         this.histories = histories;
     }
 
     PointHistoryTable copy() {
-        return new PointHistoryTable(model, histories.copy());
+        return new PointHistoryTable(model, histories.copy(), trippedSwitches.copy());
     }
 
     /**
@@ -54,6 +60,7 @@ final class PointHistoryTable {
             int target = nextPoint != IdIndex.ABSENT ? nextPoint : migration.getUnmovedPoint(point);
             if (target != IdIndex.ABSENT) {
                 histories.set(target, null);
+                trippedSwitches.set(target, false);
             }
             if (history == null || !isStored(history)) {
                 continue;
@@ -96,6 +103,15 @@ final class PointHistoryTable {
 
     void setHistory(int point, PointHistory history) {
         histories.set(point, history);
+        trippedSwitches.set(
+                point,
+                model.isSwitch(point)
+                        && history.releasedBy() == null
+                        && OpenSwitches.hasTripped(model.getSwitchKind(point), history));
+    }
+
+    IntList listTrippedSwitches() {
+        return trippedSwitches.listElements();
     }
 
     private static boolean isStored(PointHistory history) {
