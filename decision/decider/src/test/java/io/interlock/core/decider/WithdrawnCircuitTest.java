@@ -168,6 +168,28 @@ class WithdrawnCircuitTest extends AbstractOrderTest {
         assertThat(interlock.dispatchPermit(permit).notes()).isEmpty();
     }
 
+    /** G - bus -[A]- n0 -[B0]- n1 ... === L === far -[W]- load */
+    @Test
+    void findsATripAndAWithdrawalAtTheFarEndOfALargeDeadArea() {
+        int breakerCount = 1_000;
+        TestNetworkBuilder builder =
+                new TestNetworkBuilder().addSource("G", "bus").addBreaker("A", "bus", "n0", Position.OPEN);
+        for (int index = 0; index < breakerCount; index++) {
+            builder.addBreaker("B" + index, "n" + index, "n" + (index + 1), Position.CLOSED);
+        }
+        interlock = new TestInterlock(builder.addLine("L", "n" + breakerCount, "far")
+                .addBreaker("W", "far", "load", Position.CLOSED)
+                .buildDefinition());
+        interlock.connectStations();
+        interlock.changePoint("W", PointValue.OPEN);
+
+        Decision permit = interlock.requestPermit("alice", "A", Action.CLOSE);
+        withdrawRelease("W");
+
+        assertThat(permit.notes()).singleElement().asString().contains("breaker W at A has tripped");
+        StateFixtures.assertRefused(interlock.dispatchPermit(permit), ReasonCode.WITHDRAWN_CIRCUIT);
+    }
+
     @Test
     void refusesWithALockedCodeDuringAnUpgrade() {
         interlock = createGrid(4);
