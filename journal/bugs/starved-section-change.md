@@ -1,12 +1,32 @@
-# starved-section-change: A dispatch followed a change of its section (open)
+# starved-section-change: A change and change back that wait in an RTU's backlog void no permit (open)
 
 - **Found by:** `FaultRunTest` on 6813e8ce and 507d4e50, at a load average above 100 on 32 cores, and by fault checks whose whole cluster had two cores
-  (`--stations=12 --iec104-percent=50 --faults=0 --line-probes`). The median answer took 230 to 420 ms in the first two.
-- **Symptom:** One `SECTION_CHANGE` violation in each of four runs. None of the first eight starved runs, four of them of 4.0.0, had one. The build of one of the four
-  was not recorded; it was probably 4.0.0, for which [an earlier check](../checks-of-4.0.0.md) saw one under overload.
-- **What is known:** One record was read in part, and then deleted by mistake. Its station spoke IEC 104 behind the proxy. The checker's window for the change was
-  2.0 to 2.25 s before the dispatch was sent. The same starved runs [overflow the RTUs' queues](overflow-repeats-trip.md) every few seconds.
-- **Hypothesis, not shown:** A change and its reversal wait in the RTU's backlog while replies overtake them, which `docs/stations.md` lists as an assumption. The checker may
-  also take a point for known that stayed unknown. A reading of the new retention of events found no way for it to hide a change.
-- **Test:** None, because the cause is unknown and the runs need starvation.
-- **Next:** Repeat the starved runs with their records kept, and compare the point's samples with the logged telemetry between the issue and the dispatch.
+  (`--stations=12 --iec104-percent=50 --faults=0 --line-probes`). Each had one `SECTION_CHANGE` violation, and no record was kept.
+- **Cause:** A starved gateway acknowledges slowly, so events queue up in the RTU, and its replies overtake them. A reply shows the present value and advances the watermark.
+  A change that has been reversed is in no reply, so its section keeps its version until the events arrive. The checker expects that within 2 s.
+  The checker is right about the promise, and the RTU breaks a [stated assumption](../../docs/stations.md#what-the-2-s-limit-assumes).
+- **Effect:** The dispatch was still checked in full, on readings that were true and under 2 s old. Only the refusal for the changed section was missing.
+- **Test:** `EventBacklogSimulationTest` is the expected failure, with one owning gateway and 96 earlier events on a link of 40 frames a second. Its control, without them, is refused.
+
+## Trace
+
+Four starved runs of the ordinary workload had 57 cases and no violation. With that scenario ten times as frequent, two runs had 632 cases and two violations, on the path of 4.0.0 with two polling gateways.
+The simulator's record and the replica's history give these times, in seconds from the dispatch:
+
+| | Proxied station | Station with two connections |
+| --- | --- | --- |
+| Issue | -2.5 | -2.3 |
+| Travel reported, and the old position again | about -2.3 | about -2.2 |
+| Watermark at the dispatch, from a poll after both | -1.6 | -1.9 |
+| What the log shows of them | Nothing; an overflow at 2.0 | The events, at 0.6 |
+
+Wrong guesses: that the checker took an unknown point for known, and that the retention of events hid the change. Both points were known throughout, and neither event had reached the log.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Advance the watermark only at a poll that found the queue empty | `IdleDetector` needs 100 ms without a frame, so every busy station would be stale in a storm. Not built. |
+| Limit the watermark to the time tag of the latest event while the queue is not known to be empty, corrected by the smallest delay seen on that connection | It can only make readings older, so a wrong clock costs refusals alone. It needs time tags, and makes a station with a backlog of over 2 s unknown, although its replies are true. Not built. |
+| Keep that bound apart from the watermark, and let only a dispatch wait for it | The fewest refusals, but a second time for each station in the log. Not built. |
+| Let the checker count from the time at which the RTU sent the event | It would hide the broken promise. Rejected. |
