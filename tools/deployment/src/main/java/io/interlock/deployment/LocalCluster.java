@@ -45,6 +45,7 @@ public final class LocalCluster implements AutoCloseable {
         this.lock = lock;
         this.ports = ports;
         network = new ProxyNetwork(options.siteRoundTripMs);
+        network.setLossPercent(options.siteLossPercent);
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
         boolean hasShadowOrProxy = options.isShadow || options.hasScadaProxy;
@@ -174,6 +175,11 @@ public final class LocalCluster implements AutoCloseable {
             throw new InvalidInputException(
                     "%s has exited. The end of %s:\n%s".formatted(name, process.getLogFile(), process.readLogTail()));
         }
+    }
+
+    /** Returns the proxies between the simulated sites. It has no link unless the options name a round trip. */
+    public ProxyNetwork getNetwork() {
+        return network;
     }
 
     public DeploymentDirectory getDirectory() {

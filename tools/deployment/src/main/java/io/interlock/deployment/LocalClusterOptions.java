@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The builder of the settings of a {@link LocalCluster}. */
 public final class LocalClusterOptions {
     private static final int MAX_SITE_ROUND_TRIP_MS = 200;
+    private static final int MAX_SITE_LOSS_PERCENT = 10;
 
     final Path modelFile;
     final Path directory;
@@ -26,6 +27,7 @@ public final class LocalClusterOptions {
     Integer leaderTimeoutMs;
 
     int siteRoundTripMs;
+    double siteLossPercent;
     int updateRate;
     int stationsPerProcess = SimulatedField.Settings.DEFAULT_STATIONS_PER_PROCESS;
     int iec104StationCount;
@@ -74,6 +76,19 @@ public final class LocalClusterOptions {
                     "--site-round-trip-ms is %d, expected 0 to %d".formatted(roundTripMs, MAX_SITE_ROUND_TRIP_MS));
         }
         siteRoundTripMs = roundTripMs;
+        return this;
+    }
+
+    /** Call it after {@link #withSiteRoundTripMs}. */
+    public LocalClusterOptions withSiteLossPercent(double percent) {
+        if (!(percent >= 0 && percent <= MAX_SITE_LOSS_PERCENT)) {
+            throw new InvalidInputException(
+                    "--site-loss-percent is %s, expected 0 to %d".formatted(percent, MAX_SITE_LOSS_PERCENT));
+        }
+        if (percent > 0 && siteRoundTripMs == 0) {
+            throw new InvalidInputException("--site-loss-percent needs --site-round-trip-ms");
+        }
+        siteLossPercent = percent;
         return this;
     }
 

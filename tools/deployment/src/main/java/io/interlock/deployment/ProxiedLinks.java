@@ -12,7 +12,7 @@ import java.util.Objects;
 /** Rewrites the configurations of a loopback cluster, so that every link to a replica passes through a {@link ProxyNetwork}. */
 public final class ProxiedLinks {
     /** Clients are at the first site. */
-    private static final String CLIENT_NAME = "client1";
+    static final String CLIENT_NAME = "client1";
 
     private final ProxyNetwork network;
     private final PortAllocator ports;

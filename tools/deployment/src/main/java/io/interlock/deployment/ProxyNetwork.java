@@ -10,22 +10,30 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /**
  * Loopback TCP proxies between named processes. Each direction between two processes can be delayed. A very long
  * delay holds its bytes and its end of stream, as TCP does across a partition. Processes at different
- * sites also have a permanent delay between them.
+ * sites also have a permanent delay between them, and can lose packets.
  */
 public final class ProxyNetwork implements AutoCloseable {
     private static final long DELAY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int SITE_COUNT = 3;
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int MAX_QUEUED_CHUNKS = 2_048;
+
+    private static final int SEGMENT_BYTES = 1_448;
+    private static final long MIN_RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long SEGMENT_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long BLOCKED_MS = TimeUnit.DAYS.toMillis(1);
 
     private record Direction(String sender, String receiver) {}
 
@@ -36,7 +44,10 @@ public final class ProxyNetwork implements AutoCloseable {
     private final Map<Socket, Direction> sockets = new ConcurrentHashMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
 
+    private final Set<Direction> directions = ConcurrentHashMap.newKeySet();
+
     private final long siteDelayNs;
+    private volatile double lossProbability;
 
     /** Each process name must end with a number: 1 and 4 are at the first site, 2 and 5 at the second, and 3 at the third. */
     public ProxyNetwork(int siteRoundTripMs) {
@@ -52,6 +63,7 @@ public final class ProxyNetwork implements AutoCloseable {
             throw new UncheckedIOException("cannot listen on port " + port + ": " + e.getMessage(), e);
         }
         listeners.add(listener);
+        directions.addAll(List.of(new Direction(client, server), new Direction(server, client)));
         startThread(() -> {
             while (!listener.isClosed()) {
                 acceptConnection(listener, client, server, serverPort);
@@ -108,12 +120,13 @@ public final class ProxyNetwork implements AutoCloseable {
     }
 
     private void writeChunks(BlockingQueue<Chunk> queue, Socket destination, Direction direction) {
-        long fixedDelayNs = getSite(direction.sender()) == getSite(direction.receiver()) ? 0 : siteDelayNs;
+        boolean crossesSites = getSite(direction.sender()) != getSite(direction.receiver());
         try (destination) {
             destination.setTcpNoDelay(true);
             Chunk chunk;
             do {
                 chunk = queue.take();
+                long fixedDelayNs = crossesSites ? siteDelayNs + waitForRetransmission(chunk, queue) : 0;
                 for (long remainingNs;
                         !destination.isClosed()
                                 && (remainingNs = computeRemainingNs(chunk, direction, fixedDelayNs)) > 0; ) {
@@ -126,6 +139,31 @@ public final class ProxyNetwork implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /**
+     * Returns how much later {@code chunk} is sent again because it was lost, or 0. Linux repeats a segment 1.25 round trips
+     * after it has sent a later one (RFC 8985), and without one after its retransmission timeout.
+     */
+    private long waitForRetransmission(Chunk chunk, BlockingQueue<Chunk> laterChunks) {
+        int segmentCount = Math.ceilDiv(chunk.bytes().length, SEGMENT_BYTES);
+        long detectionNs = siteDelayNs * 5 / 2;
+        if (hasLoss(segmentCount - 1)) {
+            return detectionNs;
+        }
+        if (!hasLoss(1)) {
+            return 0;
+        }
+        long timeoutNs = MIN_RETRANSMISSION_TIMEOUT_NS + 2 * siteDelayNs;
+        while (laterChunks.isEmpty() && System.nanoTime() - chunk.readNs() < timeoutNs) {
+            LockSupport.parkNanos(SEGMENT_POLL_INTERVAL_NS);
+        }
+        Chunk next = laterChunks.peek();
+        return next == null ? timeoutNs : Math.min(timeoutNs, next.readNs() - chunk.readNs() + detectionNs);
+    }
+
+    private boolean hasLoss(int segmentCount) {
+        return ThreadLocalRandom.current().nextDouble() >= Math.pow(1 - lossProbability, segmentCount);
     }
 
     private long computeRemainingNs(Chunk chunk, Direction direction, long fixedDelayNs) {
@@ -143,7 +181,29 @@ public final class ProxyNetwork implements AutoCloseable {
                 sender -> receivers.forEach(receiver -> delaysMs.put(new Direction(sender, receiver), delayMs)));
     }
 
-    /** Ends all delays of {@link #setDelay}. The held bytes are delivered, or with {@code dropsConnections} lost with their connections. */
+    /** Delays everything that {@code process} sends and receives. */
+    public void delayProcess(String process, long delayMs) {
+        directions.stream()
+                .filter(direction -> direction.sender().equals(process)
+                        || direction.receiver().equals(process))
+                .forEach(direction -> delaysMs.put(direction, delayMs));
+    }
+
+    /** Separates the site of {@code process} from the other sites, and from the clients even if they are there. */
+    public void isolateSite(String process) {
+        Predicate<String> isInside =
+                name -> getSite(name) == getSite(process) && !name.equals(ProxiedLinks.CLIENT_NAME);
+        directions.stream()
+                .filter(direction -> isInside.test(direction.sender()) != isInside.test(direction.receiver()))
+                .forEach(direction -> delaysMs.put(direction, BLOCKED_MS));
+    }
+
+    /** Sets the share of the packets between sites that are lost, in each direction. */
+    public void setLossPercent(double percent) {
+        lossProbability = percent / 100;
+    }
+
+    /** Ends all delays and isolations. The held bytes are delivered, or with {@code dropsConnections} lost with their connections. */
     public void healLinks(boolean dropsConnections) {
         sockets.forEach((socket, direction) -> {
             if (dropsConnections && delaysMs.containsKey(direction)) {

@@ -192,6 +192,10 @@ public final class ProxiedCluster implements AutoCloseable {
         network.setDelay(senders, receivers, delayMs);
     }
 
+    public ProxyNetwork getNetwork() {
+        return network;
+    }
+
     /** See {@link ProxyNetwork#healLinks}. */
     public void healLinks(boolean dropsConnections) {
         network.healLinks(dropsConnections);

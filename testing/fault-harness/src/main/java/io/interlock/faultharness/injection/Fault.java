@@ -44,7 +44,11 @@ public enum Fault {
     DROP_STATION_LINKS(context -> new FieldFaults(context).dropLinks()),
     COMBINED(Fault::injectCombination),
     OVERLOAD(context -> new FieldFaults(context).overloadCluster()),
-    DELAY_SCADA_EXECUTES(context -> new NetworkFaults(context).delayScadaExecutes());
+    DELAY_SCADA_EXECUTES(context -> new NetworkFaults(context).delayScadaExecutes()),
+    ISOLATE_SITE(context -> new NetworkFaults(context).isolateSite()),
+    LOSE_PACKETS(context -> new NetworkFaults(context).losePackets()),
+    DELAY_LEADER(context -> new NetworkFaults(context).delayLeader()),
+    STALL_REPLICAS(context -> new ProcessFaults(context).stallReplicas());
 
     /** The faults that need only the simulator's control API. */
     public static final List<Fault> STATION_FAULTS =
@@ -72,6 +76,8 @@ public enum Fault {
             PAUSE_MAJORITY,
             ISOLATE_LEADER,
             ISOLATE_ALL,
+            ISOLATE_SITE,
+            DELAY_LEADER,
             PARTITION_MINORITY,
             PARTITION_ONE_LINK,
             ONE_WAY_LEADER,

@@ -10,10 +10,39 @@ record NetworkFaults(FaultContext context) {
     private static final long TELEMETRY_DELAY_MS = 3_000;
     private static final long DELAY_STEP_MS = 50;
     private static final long LONG_FAULT_MS = 6_500;
+    private static final long LEADER_DELAY_MS = 100;
+    private static final int LOSS_PERCENT = 1;
 
     String isolateProcesses(Scope scope) {
         List<String> names = context.selectProcesses(scope);
         return partitionGroups(names, context.selectProcesses(Scope.CLUSTER));
+    }
+
+    String isolateSite() {
+        String leader = context.listLeaderFirst().getFirst();
+        context.getCluster().getNetwork().isolateSite(leader);
+        context.holdFault();
+        context.getCluster().healLinks(context.random().nextBoolean());
+        return "of " + leader;
+    }
+
+    String losePackets() {
+        context.getCluster().getNetwork().setLossPercent(LOSS_PERCENT);
+        Timing.sleepMs(LONG_FAULT_MS);
+        context.getCluster().getNetwork().setLossPercent(0);
+        return LOSS_PERCENT + "% between sites";
+    }
+
+    /** The leader's keepalives continue, so it is slow but never silent. */
+    String delayLeader() {
+        String leader = context.listLeaderFirst().getFirst();
+        for (long delayMs = 1; delayMs <= LEADER_DELAY_MS; delayMs++) {
+            context.getCluster().getNetwork().delayProcess(leader, delayMs);
+            Timing.sleepMs(2);
+        }
+        context.holdFault();
+        context.getCluster().healLinks(false);
+        return leader + " by " + LEADER_DELAY_MS + " ms";
     }
 
     /** The deposed leader keeps its gateways. */

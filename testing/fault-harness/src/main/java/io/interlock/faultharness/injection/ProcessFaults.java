@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** Kills, pauses and replaces processes, and steps their wall clocks. Each method returns what it hit. */
 record ProcessFaults(FaultContext context) {
+    private static final int STALL_COUNT = 10;
+    private static final int STALL_MS = 100;
+    private static final int MAX_STALL_GAP_MS = 600;
     private static final List<Integer> CLOCK_OFFSETS_SECONDS = List.of(-86_400, -40, -3, 3, 40, 86_400);
 
     String killProcesses(Scope scope) {
@@ -32,6 +35,17 @@ record ProcessFaults(FaultContext context) {
         context.holdFault();
         names.forEach(name -> context.getProcess(name).resume());
         return names.toString();
+    }
+
+    String stallReplicas() {
+        for (int count = 0; count < STALL_COUNT; count++) {
+            ServiceProcess process = context.getProcess(context.pickElement(context.listMembers()));
+            process.pause();
+            Timing.sleepMs(STALL_MS);
+            process.resume();
+            Timing.sleepMs(context.random().nextInt(MAX_STALL_GAP_MS));
+        }
+        return STALL_COUNT + " times for " + STALL_MS + " ms";
     }
 
     String restartLeader() {

@@ -45,6 +45,7 @@ public final class Benchmark {
     private final SimulatorClient simulator;
     private final Session session;
     private final Map<String, Long> processIds;
+    private @Nullable SiteNetwork network;
 
     private record Measurement(
             double seconds,
@@ -62,6 +63,12 @@ public final class Benchmark {
         this.simulator = simulator;
         this.processIds = processIds;
         session = client.openSession(cluster.getToken("operator1"));
+    }
+
+    /** Enables the faults that {@link LeaderFault.Kind#needsSites}. */
+    public Benchmark withNetwork(@Nullable SiteNetwork newNetwork) {
+        network = newNetwork;
+        return this;
     }
 
     /** Blocks for the whole run. {@code exchangeListener} sees every exchange, on one thread. */
@@ -136,8 +143,8 @@ public final class Benchmark {
             throws InterruptedException {
         HardTraffic traffic = workload.prepareTraffic(settings.traffic());
         try (ReplicaSampler sampler = new ReplicaSampler(cluster, session);
-                TimedEvents events =
-                        new TimedEvents(settings, cluster, traffic, workload.getModel(), statistics.getEpisodes())) {
+                TimedEvents events = new TimedEvents(
+                        settings, cluster, network, traffic, workload.getModel(), statistics.getEpisodes())) {
             // The first sample loads classes here and in the replicas, and the set-up leaves garbage. Neither may
             // pause the measurement.
             collectReplicaStatuses();
@@ -168,6 +175,7 @@ public final class Benchmark {
             TimedEvents events,
             @Nullable ConsoleTraffic consoles)
             throws InterruptedException {
+        sampler.takeSample().join();
         ProcessMonitor monitor = new ProcessMonitor(cluster, processIds);
         Counters initialCounters = simulator.getCounters();
         long startTimeNs = System.nanoTime();
@@ -181,7 +189,7 @@ public final class Benchmark {
             CompletableFuture<?> poll = profiler.pollReplicas();
             if (events.hasLeaderKill(second)) {
                 CompletableFuture.allOf(poll, sampler.readMetrics()).join();
-            } else if (second % SAMPLE_PERIOD_SECONDS == 0 && sample.isDone()) {
+            } else if (second > 0 && second % SAMPLE_PERIOD_SECONDS == 0 && sample.isDone()) {
                 sample = sampler.takeSample();
             }
             events.startEvents(second);

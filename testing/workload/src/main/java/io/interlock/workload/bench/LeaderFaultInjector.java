@@ -1,23 +1,48 @@
 package io.interlock.workload.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.client.ClusterFile;
 import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Sends signals to the leader of a cluster that {@code interlock up} runs on this host. */
+/** Injects faults into the leader of a cluster that {@code interlock up} runs on this host. */
 final class LeaderFaultInjector {
     private static final int MAX_ATTEMPT_COUNT = 200;
     private static final long RETRY_DELAY_MS = 50;
 
-    /** Java cannot send SIGSTOP. The arguments are the process id, the number of cycles, and the seconds stopped and running. */
+    private static final int DURATION_SECONDS = 3;
+    private static final long LINK_DELAY_MS = 100;
+
+    /** Java cannot send SIGSTOP. The arguments are the number of cycles, the seconds stopped and running, and the process ids. */
     private static final String STOP_SCRIPT = """
-            trap 'kill -CONT "$1"' EXIT
-            for ((cycle = 0; cycle < $2; cycle++)); do
-              kill -STOP "$1"; sleep "$3"; kill -CONT "$1"; sleep "$4"
+            pids=("${@:4}")
+            trap 'kill -CONT "${pids[@]}"' EXIT
+            for ((cycle = 0; cycle < $1; cycle++)); do
+              pid=${pids[cycle % ${#pids[@]}]}
+              kill -STOP "$pid"; sleep "$2"; kill -CONT "$pid"; sleep "$3"
             done
+            """;
+
+    /** The arguments are the process id and the seconds. */
+    private static final String STARVE_SCRIPT = """
+            cores=$(taskset --cpu-list --pid "$1") || exit
+            cores=${cores##* }
+            core=${cores##*[,-]}
+            trap 'taskset --all-tasks --cpu-list --pid "$cores" "$1"' EXIT
+            for count in 1 2; do
+              timeout "$2" taskset --cpu-list "$core" bash -c 'while :; do :; done' &
+            done
+            taskset --all-tasks --cpu-list --pid "$core" "$1"
+            wait
             """;
 
     private LeaderFaultInjector() {}
@@ -43,35 +68,59 @@ final class LeaderFaultInjector {
         throw new InvalidInputException("the leader is none of the processes " + cluster.replicas());
     }
 
-    /** The result completes when the fault has ended. */
-    static CompletableFuture<?> injectFault(LeaderFault.Kind kind, ClusterFile.Replica leader) {
+    /** The result completes when the fault has ended. {@code network} is required if {@code kind} needs sites. */
+    static CompletableFuture<?> injectFault(
+            LeaderFault.Kind kind, ClusterFile.Replica leader, ClusterFile cluster, @Nullable SiteNetwork network) {
         return switch (kind) {
             case KILL -> {
                 ProcessHandle.of(leader.pid()).ifPresent(ProcessHandle::destroyForcibly);
                 yield CompletableFuture.allOf();
             }
-            case PAUSE -> stopProcess(leader.pid(), 1, "3", "0");
-            case SLOW -> stopProcess(leader.pid(), 150, "0.027", "0.003");
+            case PAUSE -> runScript(STOP_SCRIPT, Stream.of(1, 3, 0, leader.pid()));
+            case SLOW -> runScript(STOP_SCRIPT, Stream.of(150, 0.027, 0.003, leader.pid()));
+            case STARVE -> runScript(STARVE_SCRIPT, Stream.of(leader.pid(), DURATION_SECONDS));
+            case STALL ->
+                runScript(
+                        STOP_SCRIPT,
+                        Stream.concat(
+                                Stream.of(10, 0.1, 0.4),
+                                cluster.replicas().stream()
+                                        .sorted(Comparator.comparing(replica -> !replica.equals(leader)))
+                                        .map(ClusterFile.Replica::pid)
+                                        .filter(pid -> ProcessHandle.of(pid).isPresent())));
+            case DELAY -> {
+                requireNonNull(network).replicaDelayer().accept(leader.id(), LINK_DELAY_MS);
+                yield scheduleHealing(network);
+            }
+            case ISOLATE -> {
+                requireNonNull(network).siteIsolator().accept(leader.id());
+                yield scheduleHealing(network);
+            }
         };
     }
 
-    private static CompletableFuture<?> stopProcess(
-            long processId, int cycleCount, String stoppedSeconds, String runningSeconds) {
-        ProcessBuilder builder = new ProcessBuilder(
-                "bash",
-                "-c",
-                STOP_SCRIPT,
-                "leader-fault",
-                Long.toString(processId),
-                Integer.toString(cycleCount),
-                stoppedSeconds,
-                runningSeconds);
+    private static CompletableFuture<?> scheduleHealing(SiteNetwork network) {
+        return CompletableFuture.runAsync(
+                network.linkHealer(), CompletableFuture.delayedExecutor(DURATION_SECONDS, TimeUnit.SECONDS));
+    }
+
+    private static CompletableFuture<?> runScript(String script, Stream<? extends Number> arguments) {
+        List<String> command = Stream.concat(
+                        Stream.of("bash", "-c", script, "leader-fault"), arguments.map(Object::toString))
+                .toList();
         try {
-            return builder.redirectError(ProcessBuilder.Redirect.INHERIT)
+            return new ProcessBuilder(command)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .start()
-                    .onExit();
+                    .onExit()
+                    .thenAccept(process -> {
+                        if (process.exitValue() != 0) {
+                            throw new IllegalStateException("the fault's script exited with " + process.exitValue());
+                        }
+                    });
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot start bash to stop process " + processId, e);
+            throw new UncheckedIOException("cannot start bash to inject a fault", e);
         }
     }
 }

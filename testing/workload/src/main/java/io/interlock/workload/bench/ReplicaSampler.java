@@ -8,6 +8,7 @@ import io.interlock.workload.bench.BenchReport.ReplicaLoad;
 import io.vertx.core.http.RequestOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.IntSummaryStatistics;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -26,6 +27,7 @@ final class ReplicaSampler implements AutoCloseable {
     private final ClusterHttpClient httpClient;
     private final IntSummaryStatistics permitCounts = new IntSummaryStatistics();
     private final IntSummaryStatistics staleStationCounts = new IntSummaryStatistics();
+    private final LongSummaryStatistics terms = new LongSummaryStatistics();
     private @Nullable Double longestRequestMs;
 
     ReplicaSampler(ClusterFile cluster, Session session) {
@@ -51,7 +53,8 @@ final class ReplicaSampler implements AutoCloseable {
                 permitCounts.getAverage(),
                 Math.max(0, permitCounts.getMax()),
                 staleStationCounts.getAverage(),
-                longestRequestMs);
+                longestRequestMs,
+                terms.getCount() == 0 ? 0 : terms.getMax() - terms.getMin());
     }
 
     @Override
@@ -60,6 +63,7 @@ final class ReplicaSampler implements AutoCloseable {
     }
 
     private synchronized void recordStatus(ServiceStatus status) {
+        terms.accept(status.term());
         permitCounts.accept(status.outstandingPermitCount());
         staleStationCounts.accept(status.stationCount() - status.freshStationCount());
     }

@@ -105,6 +105,8 @@ public final class ReportFormatter {
                         episode.name(),
                         episode.durationMs(),
                         episode.error() == null ? "" : ", and failed: " + episode.error());
+            } else if (episode.error() != null) {
+                output.format("The event \"%s\" failed: %s%n", episode.name(), episode.error());
             }
         }
     }
@@ -181,6 +183,7 @@ public final class ReportFormatter {
         output.format(
                 "%nOutstanding permits: mean %,.0f, max %,d. Stations that were not fresh: mean %,.0f%n",
                 load.meanPermitCount(), load.maxPermitCount(), load.meanStaleStationCount());
+        output.format("Elections: %,d%n", load.electionCount());
         if (load.longestRequestMs() != null) {
             output.format("Longest request on the state thread, warm-up included: %.1f ms%n", load.longestRequestMs());
         }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the events that have a time in the measurement, each as an episode: faults, bursts, silence and a model update. */
 @SuppressWarnings("FutureReturnValueIgnored") // An episode reports the failure of its event.
@@ -26,6 +27,7 @@ final class TimedEvents implements AutoCloseable {
 
     private final BenchSettings settings;
     private final ClusterFile cluster;
+    private final @Nullable SiteNetwork network;
     private final HardTraffic traffic;
     private final Episodes episodes;
     private final byte[] updatedModel;
@@ -38,12 +40,14 @@ final class TimedEvents implements AutoCloseable {
     TimedEvents(
             BenchSettings settings,
             ClusterFile cluster,
+            @Nullable SiteNetwork network,
             HardTraffic traffic,
             ModelDefinition model,
             Episodes episodes) {
         this.episodes = episodes;
         this.settings = settings;
         this.cluster = cluster;
+        this.network = network;
         this.traffic = traffic;
         updatedModel = settings.traffic().hasKind(Kind.MODEL_UPDATE) ? Json.write(renameStation(model)) : new byte[0];
         client = InterlockClient.connect(cluster);
@@ -75,7 +79,7 @@ final class TimedEvents implements AutoCloseable {
                 episodes.addEpisode(
                         fault.kind().name().toLowerCase(Locale.ROOT),
                         leader.id(),
-                        LeaderFaultInjector.injectFault(fault.kind(), leader));
+                        LeaderFaultInjector.injectFault(fault.kind(), leader, cluster, network));
             }
         }
     }

@@ -56,6 +56,14 @@ public final class BreakdownFormatter {
                 "The slowest 1%%: %,d requests from %.1f ms; %,d in collector pauses, %,d during a leader change%n",
                 slowest.count(), slowest.minMs(), slowest.collectorPauseCount(), slowest.leaderChangeCount());
         output.format("  Their longest phase: %s%n", formatValues(slowest.countsByLongestPhase(), "%s %,d"));
+        output.format("The slowest request of each of the slowest seconds%n");
+        requests.peaks()
+                .forEach(peak -> output.format(
+                        "  At %.2f s, %s, %.1f ms: %s%n",
+                        peak.scheduledMs() / 1000.0,
+                        peak.purpose(),
+                        peak.latencyMs(),
+                        formatValues(peak.phasesMs(), "%s %.1f")));
     }
 
     private void appendDistribution(String label, Distribution times) {

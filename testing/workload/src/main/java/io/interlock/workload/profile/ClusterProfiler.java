@@ -34,7 +34,6 @@ public final class ClusterProfiler implements AutoCloseable {
     private final TraceJoiner joiner = new TraceJoiner();
     private final Map<ClusterFile.Replica, ReplicaTimeline> timelines = new LinkedHashMap<>();
     private final Map<ClusterFile.Replica, CompletableFuture<?>> lastPolls = new HashMap<>();
-    private volatile long startTimeNs = Long.MAX_VALUE;
     private List<ReplicaUsage> usages = List.of();
 
     public ClusterProfiler(ClusterFile cluster) {
@@ -45,9 +44,7 @@ public final class ClusterProfiler implements AutoCloseable {
 
     /** Never blocks. */
     public void recordExchange(TimedExchange exchange) {
-        if (exchange.scheduledTimeNs() >= startTimeNs) {
-            joiner.addExchange(exchange);
-        }
+        joiner.addExchange(exchange);
     }
 
     /** Call it every second. The result completes normally even if some replicas do not respond. */
@@ -60,7 +57,7 @@ public final class ClusterProfiler implements AutoCloseable {
 
     /** Starts the measurement at the last poll. */
     public synchronized void startMeasurement(long timeNs) {
-        startTimeNs = timeNs;
+        joiner.startMeasurement(timeNs);
         timelines.values().forEach(ReplicaTimeline::resetUsage);
     }
 

@@ -1,8 +1,11 @@
 package io.interlock.workload.profile;
 
 import io.interlock.workload.profile.TimeBreakdown.Distribution;
+import io.interlock.workload.profile.TimeBreakdown.Peak;
 import io.interlock.workload.profile.TimeBreakdown.Requests;
 import io.interlock.workload.profile.TimeBreakdown.Slowest;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +18,7 @@ import org.HdrHistogram.Histogram;
 /** Summarizes the phases of one group of requests, in memory that does not grow with the run. */
 final class PhaseStatistics {
     private static final double SLOWEST_FRACTION = 0.01;
+    private static final int MAX_PEAK_COUNT = 8;
     private static final double MIN_PAUSE_FRACTION = 0.25;
 
     private final Histogram latenciesUs = Distributions.createHistogram();
@@ -25,6 +29,7 @@ final class PhaseStatistics {
     /** The keys are the buckets of {@link #latenciesUs}. */
     private final NavigableMap<Long, Causes> causesByLatencyUs = new TreeMap<>();
 
+    private final Map<Long, Peak> peakBySecond = new TreeMap<>();
     private long untracedCount;
 
     private static final class Causes {
@@ -60,6 +65,18 @@ final class PhaseStatistics {
         causes.leaderChangeCount += request.hasLeaderChange() ? 1 : 0;
     }
 
+    /** Keeps {@code request} while it is the slowest of its second, and that second is among the slowest. */
+    void recordPeak(RequestBreakdown request, long scheduledMs, String purpose) {
+        double latencyMs = request.getLatencyUs() / 1000.0;
+        Peak previous = peakBySecond.get(scheduledMs / 1000);
+        if (previous == null || previous.latencyMs() < latencyMs) {
+            peakBySecond.put(scheduledMs / 1000, new Peak(scheduledMs, purpose, latencyMs, request.listLongPhasesMs()));
+        }
+        if (peakBySecond.size() > MAX_PEAK_COUNT) {
+            peakBySecond.values().remove(Collections.min(peakBySecond.values(), Comparator.comparing(Peak::latencyMs)));
+        }
+    }
+
     Requests summarizeRequests() {
         Map<String, Distribution> phases = new LinkedHashMap<>();
         for (int index = 0; index < phaseDurationsUs.size(); index++) {
@@ -72,7 +89,8 @@ final class PhaseStatistics {
                 untracedCount,
                 Distributions.summarizeHistogram(latenciesUs),
                 phases,
-                summarizeSlowest());
+                summarizeSlowest(),
+                List.copyOf(peakBySecond.values()));
     }
 
     private Slowest summarizeSlowest() {

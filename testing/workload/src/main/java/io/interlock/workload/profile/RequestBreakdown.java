@@ -8,6 +8,8 @@ import io.interlock.workload.operator.TimedExchange;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,14 @@ final class RequestBreakdown {
                 .boxed()
                 .max(Comparator.comparingLong(index -> durationsUs[index]))
                 .orElseThrow());
+    }
+
+    Map<String, Double> listLongPhasesMs() {
+        Map<String, Double> durationsMs = IntStream.range(0, durationsUs.length)
+                .filter(index -> durationsUs[index] >= latencyUs / 10)
+                .boxed()
+                .collect(Collectors.toMap(PHASE_NAMES::get, index -> durationsUs[index] / 1000.0));
+        return Distributions.sortByDescendingValue(durationsMs);
     }
 
     long getCollectorPauseUs() {

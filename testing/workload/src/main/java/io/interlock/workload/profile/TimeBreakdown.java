@@ -31,9 +31,23 @@ public record TimeBreakdown(Limit limit, Requests operators, Requests bursts, Li
      *
      * @param untracedCount requests without a trace from any replica, which count only toward {@code total}
      * @param phases in their order; a request that skips a phase counts as 0
+     * @param peaks the slowest request of each of the slowest seconds, in the order of time
      */
     public record Requests(
-            long count, long untracedCount, Distribution total, Map<String, Distribution> phases, Slowest slowest) {}
+            long count,
+            long untracedCount,
+            Distribution total,
+            Map<String, Distribution> phases,
+            Slowest slowest,
+            List<Peak> peaks) {}
+
+    /**
+     * One traced request.
+     *
+     * @param scheduledMs from the start of the measurement
+     * @param phasesMs the phases that took a tenth of its time or more, the longest first
+     */
+    public record Peak(long scheduledMs, String purpose, double latencyMs, Map<String, Double> phasesMs) {}
 
     /**
      * The slowest 1% of the traced requests.

@@ -10,6 +10,7 @@ import io.interlock.workload.profile.RequestBreakdown.LocatedTrace;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,10 +29,19 @@ final class TraceJoiner {
     private final Queue<TimedExchange> exchanges = new ConcurrentLinkedQueue<>();
     private final SequencedMap<String, Attempts> attemptsByRequestId = new LinkedHashMap<>();
 
+    private volatile long startTimeNs = Long.MAX_VALUE;
+
     private record Attempts(long arrivalTimeNs, List<LocatedTrace> traces) {}
 
+    void startMeasurement(long timeNs) {
+        startTimeNs = timeNs;
+    }
+
+    /** Ignores an exchange that was scheduled before the measurement. */
     void addExchange(TimedExchange exchange) {
-        if (exchange.isAnswered() && (exchange.purpose().isOperatorRequest() || exchange.purpose() == Purpose.BURST)) {
+        if (exchange.scheduledTimeNs() >= startTimeNs
+                && exchange.isAnswered()
+                && (exchange.purpose().isOperatorRequest() || exchange.purpose() == Purpose.BURST)) {
             exchanges.add(exchange);
         }
     }
@@ -56,6 +66,10 @@ final class TraceJoiner {
                         NANOSECONDS.toMicros(exchange.answerTimeNs() - exchange.scheduledTimeNs()));
             } else {
                 statistics.recordRequest(breakdown);
+                statistics.recordPeak(
+                        breakdown,
+                        NANOSECONDS.toMillis(exchange.scheduledTimeNs() - startTimeNs),
+                        exchange.purpose().name().toLowerCase(Locale.ROOT));
             }
         }
         while (!attemptsByRequestId.isEmpty()

@@ -16,12 +16,14 @@ import io.interlock.protocol.http.ReplicaProfile.ThreadUsage;
 import io.interlock.protocol.http.ReplicaProfile.Trace;
 import io.interlock.protocol.http.RequestPhase;
 import io.interlock.workload.operator.TimedExchange;
+import io.interlock.workload.profile.TimeBreakdown.Peak;
 import io.interlock.workload.profile.TimeBreakdown.Requests;
 import io.interlock.workload.profile.TimeBreakdown.Slowest;
 import io.interlock.workload.profile.TimeBreakdown.StateThreadUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TraceJoinerTest {
@@ -29,6 +31,11 @@ class TraceJoinerTest {
 
     private final TraceJoiner joiner = new TraceJoiner();
     private final ReplicaTimeline replica = new ReplicaTimeline("r1");
+
+    @BeforeEach
+    void startMeasurement() {
+        joiner.startMeasurement(0);
+    }
 
     @Test
     void dividesRetriedRequestAndIgnoresAbandonedAttempt() {
@@ -65,6 +72,7 @@ class TraceJoinerTest {
         Requests requests = summarizeRequests();
 
         assertThat(requests.slowest()).isEqualTo(new Slowest(2, 1.5, Map.of("queued", 1L, "routing", 1L), 2, 1));
+        assertThat(requests.peaks()).containsExactly(new Peak(0, "command", 2.0, Map.of("routing", 1.9)));
         assertThat(requests.count()).isEqualTo(201);
         assertThat(requests.untracedCount()).isEqualTo(1);
     }

@@ -42,8 +42,18 @@ public final class LocalClusterMixin {
                     "Simulates three sites this far apart: r1, r4, g1 and the clients; r2, r5 and g2; and r3. Default: one site.")
     int siteRoundTripMs;
 
+    @Option(
+            names = "--site-loss-percent",
+            paramLabel = "PERCENT",
+            description = "The packets that are lost between those sites. Default: 0.")
+    double siteLossPercent;
+
     @Option(names = "--https", description = "Serve the API over HTTPS. Cluster links always use TLS.")
     boolean isHttps;
+
+    public boolean hasSites() {
+        return siteRoundTripMs > 0;
+    }
 
     public LocalClusterOptions createOptions(Path modelFile, Path directory) {
         if (!iec104Stations.matches("(?i)all|\\d{1,9}")) {
@@ -60,6 +70,7 @@ public final class LocalClusterMixin {
                         iec104Stations.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(iec104Stations))
                 .withIec104Behaviors(iec104Behaviors)
                 .withSiteRoundTripMs(siteRoundTripMs)
+                .withSiteLossPercent(siteLossPercent)
                 .withHttps(isHttps);
     }
 }

@@ -9,6 +9,7 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.LocalCluster;
 import io.interlock.deployment.LocalClusterOptions;
+import io.interlock.deployment.ProxyNetwork;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.Json;
@@ -19,6 +20,7 @@ import io.interlock.workload.bench.BenchReport;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.Benchmark;
 import io.interlock.workload.bench.ReportFormatter;
+import io.interlock.workload.bench.SiteNetwork;
 import io.interlock.workload.operator.RestorationSettings;
 import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.WorkloadSettings;
@@ -170,8 +172,14 @@ public final class BenchCommand implements Subcommand {
                 "--cluster",
                 Stream.concat(
                         Stream.of("--stations", "--model", "--directory"), listOptionNames(new LocalClusterMixin())));
+        if (!localCluster.hasSites()
+                && settings.leaderFaults().stream()
+                        .anyMatch(fault -> fault.kind().needsSites())) {
+            throw new InvalidInputException(
+                    "--delay-leader-after and --isolate-site-after need --site-round-trip-ms, and no --cluster");
+        }
         if (clusterFile != null) {
-            return measureCluster(Json.read(clusterFile, ClusterFile.class), Map.of(), settings);
+            return measureCluster(Json.read(clusterFile, ClusterFile.class), Map.of(), null, settings);
         }
         try (ClusterWorkspace workspace = new ClusterWorkspace(directory)) {
             Path model = modelFile != null ? modelFile : workspace.writeModel(generateModel(settings));
@@ -186,7 +194,10 @@ public final class BenchCommand implements Subcommand {
             LocalCluster cluster = workspace.startCluster(options);
             Map<String, Long> processIds = new LinkedHashMap<>();
             cluster.getProcesses().forEach((name, process) -> processIds.put(name, process.getPid()));
-            return measureCluster(cluster.getClusterFile(), processIds, settings);
+            ProxyNetwork proxies = cluster.getNetwork();
+            SiteNetwork network =
+                    new SiteNetwork(proxies::isolateSite, proxies::delayProcess, () -> proxies.healLinks(false));
+            return measureCluster(cluster.getClusterFile(), processIds, network, settings);
         }
     }
 
@@ -243,13 +254,15 @@ public final class BenchCommand implements Subcommand {
         }
     }
 
-    private int measureCluster(ClusterFile cluster, Map<String, Long> processIds, BenchSettings settings)
+    private int measureCluster(
+            ClusterFile cluster, Map<String, Long> processIds, @Nullable SiteNetwork network, BenchSettings settings)
             throws InterruptedException {
         printProgress("Running for " + warmUpSeconds + " + " + durationSeconds + " s");
         try (InterlockClient client = InterlockClient.connect(cluster);
                 SimulatorClient simulator = new SimulatorClient(cluster)) {
-            BenchReport report =
-                    new Benchmark(cluster, client, simulator, processIds).runBenchmark(settings, exchange -> {});
+            BenchReport report = new Benchmark(cluster, client, simulator, processIds)
+                    .withNetwork(network)
+                    .runBenchmark(settings, exchange -> {});
             specification
                     .commandLine()
                     .getOut()

@@ -29,6 +29,34 @@ final class LeaderFaultMixin {
             description = "Measured times from which the leader runs for only 3 ms in every 30, for 4.5 s.")
     List<Integer> slowSeconds = new ArrayList<>();
 
+    @Option(
+            names = "--starve-leader-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times from which the leader shares one core with two busy processes, for 3 s.")
+    List<Integer> starveSeconds = new ArrayList<>();
+
+    @Option(
+            names = "--stall-replicas-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times from which the replicas stop for 100 ms in turn, ten times within 5 s.")
+    List<Integer> stallSeconds = new ArrayList<>();
+
+    @Option(
+            names = "--delay-leader-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times from which the leader's links take 100 ms longer each way, for 3 s.")
+    List<Integer> delaySeconds = new ArrayList<>();
+
+    @Option(
+            names = "--isolate-site-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times at which the leader's site is cut off for 3 s.")
+    List<Integer> isolateSeconds = new ArrayList<>();
+
     List<LeaderFault> createFaults() {
         return Stream.of(LeaderFault.Kind.values())
                 .flatMap(kind -> getSeconds(kind).stream().map(second -> new LeaderFault(kind, second)))
@@ -40,6 +68,10 @@ final class LeaderFaultMixin {
             case KILL -> killSeconds;
             case PAUSE -> pauseSeconds;
             case SLOW -> slowSeconds;
+            case STARVE -> starveSeconds;
+            case STALL -> stallSeconds;
+            case DELAY -> delaySeconds;
+            case ISOLATE -> isolateSeconds;
         };
     }
 }
