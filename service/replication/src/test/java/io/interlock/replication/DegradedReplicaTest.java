@@ -138,6 +138,7 @@ class DegradedReplicaTest {
 
     @Test
     void replacesALeaderWhoseApplicationLoopHangs() {
+        leader.applicationCpuPercent = 100;
         leader.blockedTasks = new ArrayList<>();
 
         assertThat(cluster.waitUntil(() -> cluster.history.getLeaderCount() == 2))

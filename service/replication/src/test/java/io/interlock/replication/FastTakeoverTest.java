@@ -4,7 +4,6 @@ import static io.interlock.replication.SimulatedLogCluster.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.FailoverTest.LeaderFault;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -185,24 +184,6 @@ class FastTakeoverTest {
         }
 
         assertThat(measureGapMs(cluster, LeaderFault.KILL)).isLessThanOrEqualTo(10);
-    }
-
-    @Test
-    void handsOverPromptlyAtTheFirstStallOfTheStateThreadButNotAtTheNext() {
-        SimulatedLogCluster cluster = startIdleCluster(3);
-        cluster.getLeader().appendEntry(40);
-        cluster.runForMs(60_000);
-
-        SimulatedLogMember first = cluster.getLeader();
-        first.blockedTasks = new ArrayList<>();
-        long gapMs = cluster.waitUntil(() -> !cluster.getLeader().equals(first));
-        SimulatedLogMember second = cluster.getLeader();
-        second.appendEntry(40);
-        second.blockedTasks = new ArrayList<>();
-        long secondGapMs = cluster.waitUntil(() -> !cluster.getLeader().equals(second));
-
-        assertThat(gapMs).isBetween(30L, 42L);
-        assertThat(secondGapMs).isGreaterThan(900);
     }
 
     private static SimulatedLogCluster startCluster(long seed, int replicaCount) {

@@ -23,6 +23,9 @@ final class SimulatedLogMember implements LogListener {
     /** The tasks of the application loop while it hangs, or null. */
     List<Runnable> blockedTasks;
 
+    /** The share of a core that the application loop uses. */
+    int applicationCpuPercent;
+
     final ReplicatedLog log;
     final List<byte[]> messages = new ArrayList<>();
     private final SimulatedLogCluster cluster;
@@ -54,6 +57,7 @@ final class SimulatedLogMember implements LogListener {
                 new ReplicationEnvironment(
                         process,
                         this::executeInApplication,
+                        () -> cluster.world.getTimeNs() * applicationCpuPercent / 100,
                         diskExecutor,
                         task -> diskExecutor.execute(isBackgroundHung ? () -> {} : task),
                         cluster.legacyIds.contains(id) ? new LegacyNetwork(network) : network,

@@ -1,5 +1,6 @@
 package io.interlock.transport;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final io.netty.channel.EventLoop delegate;
+    private volatile long threadId;
 
     /** Creates a loop that wakes for every event. */
     public NettyEventLoop(String threadName) {
@@ -25,6 +27,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
      */
     public NettyEventLoop(String threadName, long pollIntervalNs) {
         delegate = new PacedIoLoop(threadName, pollIntervalNs);
+        delegate.execute(() -> threadId = Thread.currentThread().threadId());
     }
 
     io.netty.channel.EventLoop getDelegate() {
@@ -34,6 +37,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long getMonotonicTimeNs() {
         return System.nanoTime();
+    }
+
+    /** Returns the CPU time of this loop's thread, or -1 before its start and after its end. */
+    public long getCpuTimeNs() {
+        long id = threadId;
+        return id == 0 ? -1 : ManagementFactory.getThreadMXBean().getThreadCpuTime(id);
     }
 
     @Override

@@ -134,6 +134,6 @@ public final class InMemoryCluster implements AutoCloseable {
         return ReplicatedLogs.create(
                 ReplicationSettings.of(id, Objects.requireNonNull(PEER_ADDRESSES.get(id)), PEER_ADDRESSES),
                 new ReplicationEnvironment(
-                        loop, loop, loop, loop, network, storage, new SplittableRandom(id.hashCode())));
+                        loop, loop, () -> 0, loop, loop, network, storage, new SplittableRandom(id.hashCode())));
     }
 }

@@ -142,7 +142,8 @@ public final class SimulatedReplica {
                         ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS,
                         SNAPSHOT_INTERVAL_ENTRIES,
                         false),
-                new ReplicationEnvironment(process, process, diskExecutor, diskExecutor, network, logStorage, random));
+                new ReplicationEnvironment(
+                        process, process, () -> 0, diskExecutor, diskExecutor, network, logStorage, random));
         environment = new ReplicaEnvironment(
                 process,
                 process,

@@ -52,7 +52,6 @@ final class ApplicationDriver {
     private final NavigableMap<Long, List<CompletableFuture<Void>>> readBarriers = new TreeMap<>();
     private final AtomicLong backlogBytes = new AtomicLong();
     private final AtomicLong stalledTicks = new AtomicLong();
-    private final AtomicLong ticksWithoutProgress = new AtomicLong();
     private ChunkedPayload partialEntry = new ChunkedPayload();
     private int appliedTerm;
     /** The term that this replica leads and has not announced yet, or 0. */
@@ -75,10 +74,7 @@ final class ApplicationDriver {
             LogListener listener,
             FailureHandler failures,
             BiConsumer<Snapshot, Runnable> snapshotSaver) {
-        this.loop = task -> loop.execute(() -> {
-            recordProgress();
-            failures.runGuarded("the application failed", task);
-        });
+        this.loop = task -> loop.execute(() -> failures.runGuarded("the application failed", task));
         this.clockNs = clockNs;
         this.listener = listener;
         this.failures = failures;
@@ -97,20 +93,13 @@ final class ApplicationDriver {
         return isInstalling;
     }
 
-    /** Counts a tick, and submits a task that resets the count, unless one is pending. */
-    void probeLoop() {
-        ticksWithoutProgress.incrementAndGet();
-        if (stalledTicks.getAndIncrement() == 0) {
+    /** Counts a tick, and submits a task that resets the count, unless one is pending. Returns whether one is. */
+    boolean probeLoop() {
+        boolean isPending = stalledTicks.getAndIncrement() > 0;
+        if (!isPending) {
             loop.execute(() -> stalledTicks.set(0));
         }
-    }
-
-    void recordProgress() {
-        ticksWithoutProgress.set(0);
-    }
-
-    boolean hasStoppedProgressing() {
-        return ticksWithoutProgress.get() >= Ticks.APPLICATION_PROGRESS_TIMEOUT;
+        return isPending;
     }
 
     boolean isStalled() {

@@ -70,6 +70,7 @@ final class ConsensusNode implements PeerListener {
     private final RaftCore raft;
     private final PeerNetwork network;
     private final Quorums quorums;
+    private final Fitness fitness;
     private final Elections elections;
     private final FollowerCommit followerCommit;
     private final ReadIndexes readIndexes;
@@ -121,6 +122,8 @@ final class ConsensusNode implements PeerListener {
         network = new PeerNetwork(
                 settings, environment, durableLog::getHardState, raft.getLog()::getLastPosition, bootNonce, this);
         quorums = new Quorums(raft, network);
+        fitness = new Fitness(
+                raft, quorums, new StarvationDetector(loop::getMonotonicTimeNs, environment.applicationCpuTimeNs()));
         elections = new Elections(
                 raft,
                 durableLog,
@@ -181,7 +184,6 @@ final class ConsensusNode implements PeerListener {
 
     void appendFragments(long term, List<Operation.Data> fragments) {
         if (leadership != null && term == raft.getTerm()) {
-            application.recordProgress();
             leadership.appendFragments(fragments);
         }
     }
@@ -220,7 +222,7 @@ final class ConsensusNode implements PeerListener {
 
     @Override
     public void onPeerOpen(Peer peer) {
-        handleEvent(() -> peer.sendMessage(createPeerState()));
+        handleEvent(() -> peer.sendMessage(createPeerState(peer)));
     }
 
     /** The kernel closes the connections of a killed process at once, which saves the whole leader timeout. */
@@ -350,9 +352,9 @@ final class ConsensusNode implements PeerListener {
         elections.onTick();
         readIndexes.onTick();
         storeWaitingSnapshot();
-        application.probeLoop();
+        fitness.onTick(application.probeLoop());
         if (leadership != null) {
-            leadership.onTick(snapshots, application);
+            leadership.onTick(snapshots, application, isWarmingUp.getAsBoolean());
         }
         status = statusReporter.createStatus(leadership);
         updateQuorumContact();
@@ -384,11 +386,10 @@ final class ConsensusNode implements PeerListener {
     }
 
     private void broadcastPeerState() {
-        PeerState state = createPeerState();
-        network.listPeers().forEach(peer -> peer.sendMessage(state));
+        network.listPeers().forEach(peer -> peer.sendMessage(createPeerState(peer)));
     }
 
-    private PeerState createPeerState() {
+    private PeerState createPeerState(Peer receiver) {
         return new PeerState(
                 elections.getAnnouncedTerm(),
                 raft.isLeader(),
@@ -401,7 +402,11 @@ final class ConsensusNode implements PeerListener {
                         raft.getLog().getLastPosition(),
                         raft.getMinCandidatePosition(),
                         raft.hasBeenVoter()),
-                new TakeoverState(isWarmingUp.getAsBoolean(), elections.getRecentJoinTicks()));
+                new TakeoverState(
+                        isWarmingUp.getAsBoolean(),
+                        elections.getRecentJoinTicks(),
+                        fitness.createReport(),
+                        receiver.createTimestamps()));
     }
 
     private void updateLeadership() {
@@ -411,7 +416,7 @@ final class ConsensusNode implements PeerListener {
         announcedTerm = raft.getTerm();
         announcedLeader = raft.getLeader();
         Leadership endedLeadership = leadership;
-        leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums) : null;
+        leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums, fitness) : null;
 
         status = statusReporter.createStatus(leadership);
         application.deliverLeaderChange(announcedTerm, status.leaderId(), raft.isLeader());

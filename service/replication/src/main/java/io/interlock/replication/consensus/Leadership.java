@@ -2,7 +2,9 @@ package io.interlock.replication.consensus;
 
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationException;
+import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
+import io.interlock.replication.peer.ConsensusMessage.FitnessReport;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.Peer;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +32,13 @@ final class Leadership {
     /** The excess of ticks on which the leader's disk was behind the commit index, at which it hands over. */
     private static final int SLOW_DISK_TICKS = 200;
 
-    private record Transfer(Peer target, long deadlineTick, CompletableFuture<Void> result) {}
+    /** An urgent transfer does not wait until the last entries are committed, which would cost a slow leader a round trip. */
+    private record Transfer(Peer target, boolean isUrgent, long deadlineTick, CompletableFuture<Void> result) {}
 
     private final RaftCore raft;
     private final Quorums quorums;
+    private final Fitness fitness;
+    private final SlowLinkDetector slowLink = new SlowLinkDetector();
     private final int term;
     private final LogShipper shipper;
     private final MembershipChanges membershipChanges;
@@ -49,7 +55,8 @@ final class Leadership {
     private int slowDiskTicks;
     private long previousTickCommitIndex;
 
-    Leadership(RaftCore raft, GroupCommitLog durableLog, PeerNetwork network, Quorums quorums) {
+    Leadership(RaftCore raft, GroupCommitLog durableLog, PeerNetwork network, Quorums quorums, Fitness fitness) {
+        this.fitness = fitness;
         this.raft = raft;
         this.quorums = quorums;
         this.term = raft.getTerm();
@@ -85,8 +92,15 @@ final class Leadership {
     }
 
     void appendFragments(List<Operation.Data> fragments) {
-        hasAppended = true;
-        fragments.forEach(fragment -> backlogBytes += fragment.bytes().length);
+        if (!hasAppended) {
+            // Until now, the application may have waited for its replay of the log, as that of a successor would.
+            hasAppended = true;
+            fitness.getStarvation().reset();
+        }
+        for (Operation.Data fragment : fragments) {
+            backlogBytes += fragment.bytes().length;
+            slowLink.recordAppend(fragment.bytes().length);
+        }
         long backlogEntries = raft.getLog().getLastIndex() - raft.getCommitIndex() + heldOperations.size();
         if (backlogBytes > MAX_BACKLOG_BYTES || backlogEntries >= RaftCore.MAX_UNCOMMITTED_ENTRIES) {
             stepDown(backlogEntries + " entries with " + backlogBytes + " bytes are uncommitted");
@@ -122,16 +136,23 @@ final class Leadership {
                             ? "no other voter is ready to lead"
                             : "replica " + successorId + " is not a ready voter, or its disk lags");
         }
-        transfer = new Transfer(target, tickCount + Ticks.TRANSFER_TIMEOUT, result);
+        startTransferTo(target, /* isUrgent= */ false, result);
+    }
+
+    private void startTransferTo(Peer target, boolean isUrgent, CompletableFuture<Void> result) {
+        transfer = new Transfer(target, isUrgent, tickCount + Ticks.TRANSFER_TIMEOUT, result);
         isElectionRequested = false;
     }
 
-    void onTick(SnapshotTransfers snapshots, ApplicationDriver application) {
+    void onTick(SnapshotTransfers snapshots, ApplicationDriver application, boolean isWarmingUp) {
         tickCount++;
         shipper.onTick(snapshots);
         if (transfer == null) {
             membershipChanges.onTick();
             handOverIfUnfit(application);
+            if (transfer == null && hasAppended && !isWarmingUp) {
+                handOverIfSlow();
+            }
         } else if (tickCount >= transfer.deadlineTick()) {
             transfer.result()
                     .completeExceptionally(new ReplicationException(
@@ -154,14 +175,19 @@ final class Leadership {
             return; // Entries could not commit, and would keep the followers from electing a leader that receives.
         }
         shipper.flush();
-        long lastIndex = raft.getLog().getLastIndex();
-        if (transfer != null
-                && !isElectionRequested
-                && raft.getCommitIndex() == lastIndex
-                && shipper.getAcceptedIndex(transfer.target().getMemberId()) == lastIndex) {
+        if (transfer != null && !isElectionRequested && canRequestElection(transfer)) {
             isElectionRequested = true;
             transfer.target().sendMessage(new StartElection(term));
         }
+    }
+
+    /** The request follows the entries on their connection, so the target has the whole log in either case. */
+    private boolean canRequestElection(Transfer pending) {
+        long lastIndex = raft.getLog().getLastIndex();
+        MemberId target = pending.target().getMemberId();
+        return pending.isUrgent()
+                ? shipper.getSentIndex(target) == lastIndex
+                : raft.getCommitIndex() == lastIndex && shipper.getAcceptedIndex(target) == lastIndex;
     }
 
     void onEnd() {
@@ -185,14 +211,34 @@ final class Leadership {
         }
     }
 
+    /** Compares this replica with the follower that would lead best. */
+    private void handOverIfSlow() {
+        Peer successor = listSuccessors()
+                .filter(peer ->
+                        peer.hasRecentInput() && peer.getState().getFitness().isFit())
+                .min(Comparator.comparingInt(
+                        peer -> peer.getState().getFitness().roundTripTicks()))
+                .orElse(null);
+        FitnessReport own = fitness.createReport();
+        FitnessReport other =
+                successor == null ? FitnessReport.UNKNOWN : successor.getState().getFitness();
+        slowLink.onTick(own.roundTripTicks(), other.roundTripTicks());
+        if (successor != null && (own.isStarved() || slowLink.isSlow()) && fitness.allowsHandOver()) {
+            LOGGER.warn(
+                    "{} transfers leadership: {}",
+                    raft.getSelf(),
+                    own.isStarved() ? "its state thread does not get to run" : "its links are slow");
+            fitness.recordHandOver();
+            startTransferTo(successor, /* isUrgent= */ true, new CompletableFuture<>());
+        }
+    }
+
     private @Nullable String findHandOverReason(ApplicationDriver application) {
         if (application.isInstalling()) {
             return "it cannot serve until it has installed a snapshot";
         }
         // Before its first append, the application may block to replay the log, as that of a successor would.
-        if (hasAppended
-                && (application.isStalled()
-                        || (tickCount >= Ticks.MIN_TENURE && application.hasStoppedProgressing()))) {
+        if (hasAppended && application.isStalled()) {
             return "its state thread is stuck";
         }
         if (slowDiskTicks == SLOW_DISK_TICKS) {
@@ -206,13 +252,17 @@ final class Leadership {
     }
 
     private @Nullable Peer findSuccessor(@Nullable String requiredId) {
-        return quorums.listConnectedVoters().stream()
+        return listSuccessors()
                 .filter(peer -> requiredId == null
                         || requiredId.equals(peer.getMemberId().replicaId()))
-                .filter(peer ->
-                        shipper.isWorking(peer.getMemberId()) && peer.getState().isReady())
                 .max(Comparator.comparingLong(peer -> shipper.getAcceptedIndex(peer.getMemberId())))
                 .orElse(null);
+    }
+
+    private Stream<Peer> listSuccessors() {
+        return quorums.listConnectedVoters().stream()
+                .filter(peer ->
+                        shipper.isWorking(peer.getMemberId()) && peer.getState().isReady());
     }
 
     private void appendHeldOperations() {

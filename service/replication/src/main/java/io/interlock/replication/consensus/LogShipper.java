@@ -42,6 +42,11 @@ final class LogShipper {
         return stream != null && stream.getPeer().isOpen() ? stream.getAcceptedIndex() : 0;
     }
 
+    long getSentIndex(MemberId member) {
+        FollowerStream stream = streams.get(member);
+        return stream == null ? 0 : stream.getSentIndex();
+    }
+
     /** Returns whether {@code voter} is not suspect, responds and makes durable progress. Heartbeats never wait for a disk. */
     boolean isWorking(MemberId voter) {
         Peer peer = network.findMember(voter);

@@ -42,6 +42,10 @@ public sealed interface ConsensusMessage {
             return takeover != null;
         }
 
+        public FitnessReport getFitness() {
+            return takeover == null ? FitnessReport.UNKNOWN : takeover.fitness();
+        }
+
         /** Returns whether the sender has entries that a candidate whose log ends at {@code lastPosition} must not lack. */
         public boolean isAheadOf(LogPosition lastPosition) {
             return commitIndex > lastPosition.index()
@@ -69,7 +73,31 @@ public sealed interface ConsensusMessage {
      * @param isWarmingUp whether the sender neither sends nor expects keepalives
      * @param recentJoinTicks what remains of the sender's {@link Ticks#RECENT_JOIN_PERIOD}
      */
-    record TakeoverState(boolean isWarmingUp, int recentJoinTicks) {}
+    record TakeoverState(boolean isWarmingUp, int recentJoinTicks, FitnessReport fitness, Timestamps timestamps) {}
+
+    /**
+     * How well the sender could lead.
+     *
+     * @param isStarved whether its application loop has work, but does not get to run
+     * @param hasHandedOver whether it was too slow as the leader within {@link Ticks#UNFIT_PERIOD}
+     * @param roundTripTicks the time in which it reaches a majority
+     */
+    record FitnessReport(boolean isStarved, boolean hasHandedOver, int roundTripTicks) {
+        public static final int UNREACHABLE = Integer.MAX_VALUE;
+        public static final FitnessReport UNKNOWN = new FitnessReport(false, false, UNREACHABLE);
+
+        public boolean isFit() {
+            return !isStarved && !hasHandedOver;
+        }
+    }
+
+    /**
+     * Measures round trips, as TCP's timestamp option does.
+     *
+     * @param sentTick the sender's age of the session
+     * @param echoedTick the last {@code sentTick} that it has received
+     */
+    record Timestamps(long sentTick, long echoedTick) {}
 
     /** Raft's AppendEntries. {@code readRound} identifies the read barriers that a response confirms. */
     record Append(int term, long previousIndex, int previousTerm, long commitIndex, long readRound, List<Entry> entries)

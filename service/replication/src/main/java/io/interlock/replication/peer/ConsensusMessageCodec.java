@@ -8,6 +8,7 @@ import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
 import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
+import io.interlock.replication.peer.ConsensusMessage.FitnessReport;
 import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
@@ -15,6 +16,7 @@ import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
+import io.interlock.replication.peer.ConsensusMessage.Timestamps;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 
@@ -90,7 +92,7 @@ final class ConsensusMessageCodec {
                         input.readIndex(),
                         new LogSummary(
                                 input.readInt(), input.readPosition(), input.readPosition(), input.readBoolean()),
-                        input.hasRemaining() ? new TakeoverState(input.readBoolean(), input.readInt()) : null);
+                        input.hasRemaining() ? readTakeoverState(input) : null);
             case APPEND -> readAppend(input);
             case APPEND_ACCEPTED -> new AppendAccepted(input.readInt(), input.readIndex(), input.readIndex());
             case APPEND_REJECTED -> new AppendRejected(input.readInt(), input.readIndex(), input.readInt());
@@ -121,7 +123,21 @@ final class ConsensusMessageCodec {
         TakeoverState takeover = state.takeover();
         return takeover == null
                 ? output
-                : output.writeBoolean(takeover.isWarmingUp()).writeInt(takeover.recentJoinTicks());
+                : output.writeBoolean(takeover.isWarmingUp())
+                        .writeInt(takeover.recentJoinTicks())
+                        .writeBoolean(takeover.fitness().isStarved())
+                        .writeBoolean(takeover.fitness().hasHandedOver())
+                        .writeInt(takeover.fitness().roundTripTicks())
+                        .writeLong(takeover.timestamps().sentTick())
+                        .writeLong(takeover.timestamps().echoedTick());
+    }
+
+    private static TakeoverState readTakeoverState(Decoder input) {
+        return new TakeoverState(
+                input.readBoolean(),
+                input.readInt(),
+                new FitnessReport(input.readBoolean(), input.readBoolean(), input.readInt()),
+                new Timestamps(input.readLong(), input.readLong()));
     }
 
     private static Append readAppend(Decoder input) {

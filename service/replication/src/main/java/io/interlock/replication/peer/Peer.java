@@ -3,6 +3,7 @@ package io.interlock.replication.peer;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
+import io.interlock.replication.peer.ConsensusMessage.Timestamps;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -56,6 +57,7 @@ public final class Peer {
     private boolean isChunkScheduled;
     private PeerState state = PeerState.UNKNOWN;
     private boolean hasState;
+    private int roundTripTicks;
     private long silentTicks;
     private long controlIdleTicks;
     private long remainingCopyTicks;
@@ -198,6 +200,21 @@ public final class Peer {
         state = newState;
         hasState = true;
         silentTicks = 0;
+        TakeoverState takeover = newState.takeover();
+        roundTripTicks = takeover == null
+                ? 0
+                : Math.clamp(ageTicks - takeover.timestamps().echoedTick(), 0, Integer.MAX_VALUE);
+    }
+
+    /** Returns the last round trip on the control connection, plus up to one heartbeat interval. 0 for release 4.0.0. */
+    public int getRoundTripTicks() {
+        return roundTripTicks;
+    }
+
+    public Timestamps createTimestamps() {
+        TakeoverState takeover = state.takeover();
+        return new Timestamps(
+                ageTicks, takeover == null ? 0 : takeover.timestamps().sentTick());
     }
 
     void onTick() {

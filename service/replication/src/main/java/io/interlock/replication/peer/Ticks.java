@@ -59,11 +59,14 @@ public final class Ticks {
     /** How long the application loop of a leader may run no task before the leadership is transferred. */
     public static final int APPLICATION_TIMEOUT = 200;
 
-    /** As {@link #APPLICATION_TIMEOUT}, for a loop that completes nothing at all. A busy one never reaches it. */
-    public static final int APPLICATION_PROGRESS_TIMEOUT = 7;
+    /** As {@link #APPLICATION_TIMEOUT}, for a loop that does not get to run. One that computes never reaches it. */
+    public static final int STARVATION_TIMEOUT = 7;
 
-    /** How long a replica leads before that timeout applies, so that work which stalls every leader moves it only once. */
-    public static final int MIN_TENURE = 12_000;
+    /** How long the round trips of a leader may be much longer than those of a follower. It exceeds a retransmission. */
+    public static final int SLOW_LINK_TIMEOUT = 20;
+
+    /** How long a replica that has handed over for either reason counts as unfit to lead. */
+    public static final int UNFIT_PERIOD = 12_000;
 
     /** How long an empty replica keeps a session with a leaderless peer from another disk of that id. Covers an election. */
     public static final int SESSION_ROTATION_INTERVAL = 200;

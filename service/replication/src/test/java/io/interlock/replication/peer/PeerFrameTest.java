@@ -15,6 +15,7 @@ import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
 import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
+import io.interlock.replication.peer.ConsensusMessage.FitnessReport;
 import io.interlock.replication.peer.ConsensusMessage.LogSummary;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
@@ -22,6 +23,7 @@ import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
+import io.interlock.replication.peer.ConsensusMessage.Timestamps;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import java.util.ArrayList;
@@ -106,7 +108,13 @@ class PeerFrameTest {
                                 new LogPosition(term, index + 1),
                                 new LogPosition(term - 1, index),
                                 random.nextBoolean()),
-                        random.nextBoolean() ? null : new TakeoverState(random.nextBoolean(), term)),
+                        random.nextBoolean()
+                                ? null
+                                : new TakeoverState(
+                                        random.nextBoolean(),
+                                        term,
+                                        new FitnessReport(random.nextBoolean(), random.nextBoolean(), term),
+                                        new Timestamps(random.nextLong(1 << 30), random.nextLong(1 << 30)))),
                 new EarlyVote(term, new LogPosition(term - 1, index)),
                 new Append(term, index, term - 1, index + 1, index + 2, entries),
                 new AppendAccepted(term, index, index + 1),

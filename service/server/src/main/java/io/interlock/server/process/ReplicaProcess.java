@@ -214,7 +214,7 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor committedExecutor = createExecutor("committed", 1);
         EventLoop gatewayLoop = addResource(new NettyEventLoop("gateway-io"));
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
-        EventLoop stateLoop = addResource(new NettyEventLoop("state"));
+        NettyEventLoop stateLoop = addResource(new NettyEventLoop("state"));
         RequestTracer tracer = new RequestTracer(registry, System::nanoTime);
         addResource(CollectorPauses.startRecording(tracer));
         ReplicatedLog log = ReplicatedLogs.create(
@@ -222,6 +222,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 new ReplicationEnvironment(
                         consensusLoop,
                         tracer.timeHandOffs(stateLoop),
+                        stateLoop::getCpuTimeNs,
                         tracer.timeTasks(SpanKind.LOG_WRITE, logExecutor),
                         snapshotExecutor,
                         network,

@@ -50,6 +50,7 @@ final class BenchmarkReplica implements LogListener {
                 new ReplicationEnvironment(
                         new NettyEventLoop("consensus"),
                         applicationLoop,
+                        applicationLoop::getCpuTimeNs,
                         Executors.newSingleThreadExecutor(THREAD_FACTORY),
                         backgroundExecutor,
                         NettyNetwork.createWithTls(tlsFiles),
