@@ -24,6 +24,9 @@ public record ClientSettings(List<String> urls, @Nullable String caCertificatePe
     public static final long DEFAULT_TIMEOUT_MS = 10_000;
     private static final int MAX_CERTIFICATE_BYTES = 1 << 20;
 
+    /** Copies leave after this part of the retry delay, so that a successor has them before its election. */
+    private static final int COPY_DELAY_DIVISOR = 10;
+
     public ClientSettings {
         if (urls.isEmpty()) {
             throw new InvalidInputException("urls must contain at least one replica URL");
@@ -51,6 +54,10 @@ public record ClientSettings(List<String> urls, @Nullable String caCertificatePe
                         cluster.caCertificatePem(),
                         DEFAULT_RETRY_DELAY_MS,
                         DEFAULT_TIMEOUT_MS);
+    }
+
+    long getCopyDelayMs() {
+        return Math.ceilDiv(retryDelayMs, COPY_DELAY_DIVISOR);
     }
 
     public ClientSettings withUrls(List<String> newUrls) {

@@ -10,7 +10,9 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +36,7 @@ public final class InterlockClient implements AutoCloseable {
     private final Vertx vertx;
     private final Context context;
     private final List<Endpoint> endpoints;
+    private final Map<Endpoint, DeferredCopies> deferredCopies = new HashMap<>();
     private final RetryBudget budget = new RetryBudget();
     private final Set<PendingCall<?>> pendingCalls = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
@@ -53,6 +56,8 @@ public final class InterlockClient implements AutoCloseable {
         DeadlineClock clock = new DeadlineClock();
         endpoints =
                 urls.stream().map(url -> new Endpoint(httpClient, url, clock)).toList();
+        endpoints.forEach(endpoint ->
+                deferredCopies.put(endpoint, new DeferredCopies(vertx, endpoint, settings.getCopyDelayMs())));
         context.runOnContext(ignored -> vertx.setPeriodic(0, PROBE_INTERVAL_MS, id -> checkHealth()));
     }
 
@@ -88,7 +93,8 @@ public final class InterlockClient implements AutoCloseable {
             return CompletableFuture.failedFuture(new ApiException(
                     ApiException.OVERLOADED, "the client has " + MAX_PENDING_CALLS + " pending calls"));
         }
-        PendingCall<T> pending = new PendingCall<>(vertx, settings, endpoints, budget, call, bodyReader);
+        PendingCall<T> pending =
+                new PendingCall<>(vertx, settings, endpoints, deferredCopies, budget, call, bodyReader);
         CompletableFuture<T> result = pending.getResult();
         pendingCalls.add(pending);
         if (isClosed) {

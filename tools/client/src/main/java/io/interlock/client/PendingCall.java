@@ -8,7 +8,9 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -32,12 +34,11 @@ final class PendingCall<T> {
 
     private static final long MAX_DEADLINE_MS = TimeUnit.DAYS.toMillis(365);
 
-    /** Copies leave after this part of the retry delay, so that a successor has them before its election. */
-    private static final int COPY_DELAY_DIVISOR = 10;
-
     private final Vertx vertx;
     private final ClientSettings settings;
     private final List<Endpoint> endpoints;
+    private final Map<Endpoint, DeferredCopies> deferredCopies;
+    private final Runnable copySender = this::sendCopies;
     private final RetryBudget budget;
     private final ApiCall call;
     private final Function<HttpClientResponse, Future<T>> bodyReader;
@@ -67,12 +68,14 @@ final class PendingCall<T> {
             Vertx vertx,
             ClientSettings settings,
             List<Endpoint> endpoints,
+            Map<Endpoint, DeferredCopies> deferredCopies,
             RetryBudget budget,
             ApiCall call,
             Function<HttpClientResponse, Future<T>> bodyReader) {
         this.vertx = vertx;
         this.settings = settings;
         this.endpoints = endpoints;
+        this.deferredCopies = deferredCopies;
         this.budget = budget;
         this.call = call;
         this.bodyReader = bodyReader;
@@ -96,12 +99,24 @@ final class PendingCall<T> {
         sendRequest(first);
         // A follower forwards the request, and repeats it at each new leader by itself.
         if (call.retryPolicy() == RetryPolicy.COPIED && endpoints.get(first).isHealthyLeader()) {
-            vertx.setTimer(Math.ceilDiv(settings.retryDelayMs(), COPY_DELAY_DIVISOR), id -> sendCopies());
+            vertx.setTimer(settings.getCopyDelayMs(), id -> requestCopies(first));
+        }
+    }
+
+    private void requestCopies(int leaderIndex) {
+        if (result.isDone()) {
+            return;
+        }
+        if (budget.tryAcquireCopies()) {
+            sendCopies();
+        } else {
+            Objects.requireNonNull(deferredCopies.get(endpoints.get(leaderIndex)))
+                    .addSender(copySender);
         }
     }
 
     private void sendCopies() {
-        if (result.isDone() || inFlightCount == 0 || credentialError != null || !budget.tryAcquireCopies()) {
+        if (result.isDone() || inFlightCount + copyInFlightCount == 0 || credentialError != null) {
             return;
         }
         for (int index = 0; index < endpoints.size(); index++) {
@@ -135,8 +150,13 @@ final class PendingCall<T> {
                 });
     }
 
-    private void completeCall(T reply) {
+    private void cancelTimers() {
         vertx.cancelTimer(timerId);
+        deferredCopies.values().forEach(deferred -> deferred.removeSender(copySender));
+    }
+
+    private void completeCall(T reply) {
+        cancelTimers();
         result.complete(reply);
     }
 
@@ -271,13 +291,17 @@ final class PendingCall<T> {
     private void retryCall() {
         for (int index = 0; index < endpoints.size(); index++) {
             // A replica that answers other requests is only slow. One that answers none gets no new requests.
-            if (isInFlight[index] && !endpoints.get(index).hasRespondedWithin(settings.retryDelayMs())) {
+            if ((isInFlight[index] || isQueuedAtLeader(index))
+                    && !endpoints.get(index).hasRespondedWithin(settings.retryDelayMs())) {
                 endpoints.get(index).recordFailure();
             }
         }
-        if (call.retryPolicy() == RetryPolicy.COPIED && isQueuedAtLeader()) {
+        OptionalInt leaderIndex = IntStream.range(0, endpoints.size())
+                .filter(this::isQueuedAtLeader)
+                .findFirst();
+        if (call.retryPolicy() == RetryPolicy.COPIED && leaderIndex.isPresent()) {
             // Any other replica would forward the retry to the same leader, which is only slow.
-            sendCopies();
+            requestCopies(leaderIndex.getAsInt());
             return;
         }
         int next = selectEndpoint();
@@ -288,13 +312,14 @@ final class PendingCall<T> {
         }
     }
 
-    private boolean isQueuedAtLeader() {
-        return IntStream.range(0, endpoints.size())
-                .anyMatch(index -> isInFlight[index] && endpoints.get(index).isHealthyLeader());
+    /** A replica that has become the leader runs its copy like a request. */
+    private boolean isQueuedAtLeader(int index) {
+        return (isInFlight[index] || isCopyInFlight[index])
+                && endpoints.get(index).isHealthyLeader();
     }
 
     private void failCall() {
-        vertx.cancelTimer(timerId);
+        cancelTimers();
         if (credentialError == null) {
             result.completeExceptionally(lastError);
         } else if (hasUnsettledAttempt || inFlightCount > 0) {

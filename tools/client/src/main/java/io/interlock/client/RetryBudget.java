@@ -3,7 +3,7 @@ package io.interlock.client;
 /**
  * Two token buckets. Retries are limited to a tenth of the requests, plus a fixed rate that covers a lightly loaded client.
  * Without that, latency above the retry delay would multiply the load by the replica count. Copies burden only followers,
- * so their rate covers a storm, but they stop while the cluster sheds requests. Not thread-safe.
+ * so their rate covers a storm, but they stop while the cluster sheds requests; see {@link DeferredCopies}. Not thread-safe.
  */
 final class RetryBudget {
     private static final double RETRIES_PER_REQUEST = 0.1;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Runs the client against three scripted replicas, of which the first leads until it is paused. */
+/** Runs the client against three scripted replicas, of which the first leads until it is paused. Each sheds status requests. */
 class RequestCopiesTest {
     private static final Acknowledgement REPLY = new Acknowledgement(7);
     private static final int SUCCESSOR_INDEX = 2;
@@ -52,6 +52,22 @@ class RequestCopiesTest {
     }
 
     @Test
+    void sendsCopiesDuringAnOverloadOnceTheLeaderIsSilent() {
+        List<String> urls = IntStream.range(0, 3).mapToObj(this::startReplica).toList();
+        try (InterlockClient client = InterlockClient.connect(
+                ClientSettings.of(urls, null).withRetryDelayMs(4_000).withTimeoutMs(60_000))) {
+            Session session = client.openSession("token");
+            session.commitNoOperation().join();
+            var unused = session.getStatus();
+            session.commitNoOperation().join();
+            isLeaderPaused = true;
+
+            assertThat(session.commitNoOperation()).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(successorCopyFlags).containsExactly(true);
+        }
+    }
+
+    @Test
     void allowsNoCopyForASecondAfterAnOverload() {
         RetryBudget budget = new RetryBudget();
         assertThat(budget.tryAcquireCopies()).isTrue();
@@ -79,13 +95,14 @@ class RequestCopiesTest {
         if (index == 0 && isLeaderPaused) {
             return;
         }
-        if (index == SUCCESSOR_INDEX && isLeaderPaused && !isProbe) {
+        boolean isShed = request.path().equals("/v1/status");
+        if (index == SUCCESSOR_INDEX && isLeaderPaused && !isProbe && !isShed) {
             successorCopyFlags.add(request.headers().contains(ApiHeaders.COPY));
             leaderIndex = index;
         }
         request.response()
                 .putHeader(ApiHeaders.ROLE, index == leaderIndex ? "LEADER" : "FOLLOWER")
-                .setStatusCode(isProbe || index == leaderIndex ? 200 : ApiException.OVERLOADED)
+                .setStatusCode(isProbe || (index == leaderIndex && !isShed) ? 200 : ApiException.OVERLOADED)
                 .end(Buffer.buffer(Json.write(REPLY)));
     }
 }
