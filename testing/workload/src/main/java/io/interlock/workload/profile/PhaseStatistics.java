@@ -73,7 +73,9 @@ final class PhaseStatistics {
             peakBySecond.put(scheduledMs / 1000, new Peak(scheduledMs, purpose, latencyMs, request.listLongPhasesMs()));
         }
         if (peakBySecond.size() > MAX_PEAK_COUNT) {
-            peakBySecond.values().remove(Collections.min(peakBySecond.values(), Comparator.comparing(Peak::latencyMs)));
+            peakBySecond
+                    .values()
+                    .remove(Collections.min(peakBySecond.values(), Comparator.comparingDouble(Peak::latencyMs)));
         }
     }
 
