@@ -69,6 +69,10 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         return corruptCopies;
     }
 
+    public ModelStore getModelStore() {
+        return new ModelStore(store, version -> getEntry(version).decodeEntry());
+    }
+
     public StoredEntry getLastEntry() {
         return lastEntry;
     }
@@ -124,6 +128,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     static void addIndexRows(ArchiveEntry entry, List<Row> rows) {
         SwitchEventIndex.MOVEMENTS.addRows(entry, rows);
         SwitchEventIndex.OBSERVATIONS.addRows(entry, rows);
+        ModelStore.addIndexRows(entry, rows);
         byte[] version = Keys.encodeNumber(entry.networkVersion());
         Receipt receipt = entry.receipt();
         String requestId =

@@ -1,10 +1,12 @@
 package io.interlock.archive;
 
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -17,13 +19,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param events the resources that changed, except station links and the reply in {@code receipt}
  * @param restore the record of a restore, before which entries may be missing
+ * @param modelChunk a part of a model, which later entries and snapshots may refer to
  */
 public record ArchiveEntry(
         long networkVersion,
         long wallTimeMs,
         @Nullable Receipt receipt,
         List<Event> events,
-        EntryContent.@Nullable Restore restore) {
+        EntryContent.@Nullable Restore restore,
+        @SinceLevel(EncodedModel.CHUNK_LEVEL) EntryContent.@Nullable ModelChunk modelChunk) {
+    public ArchiveEntry(
+            long networkVersion,
+            long wallTimeMs,
+            @Nullable Receipt receipt,
+            List<Event> events,
+            EntryContent.@Nullable Restore restore) {
+        this(networkVersion, wallTimeMs, receipt, events, restore, null);
+    }
+
     /** Returns null if the committed {@code entry} has nothing to archive, as with most telemetry. */
     public static @Nullable ArchiveEntry create(LogEntry entry, Effects effects) {
         Receipt receipt = effects.receipt();
@@ -33,9 +46,11 @@ public record ArchiveEntry(
                 .toList();
         EntryContent.Restore restore =
                 effects.applied() && entry.content() instanceof EntryContent.Restore content ? content : null;
-        return receipt == null && events.isEmpty() && restore == null
+        EntryContent.ModelChunk chunk =
+                effects.applied() && entry.content() instanceof EntryContent.ModelChunk content ? content : null;
+        return receipt == null && events.isEmpty() && restore == null && chunk == null
                 ? null
-                : new ArchiveEntry(entry.predecessorVersion() + 1, entry.wallTimeMs(), receipt, events, restore);
+                : new ArchiveEntry(entry.predecessorVersion() + 1, entry.wallTimeMs(), receipt, events, restore, chunk);
     }
 
     public boolean hasJournalRecord() {

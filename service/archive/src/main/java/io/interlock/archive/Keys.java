@@ -14,6 +14,7 @@ enum Keys {
     DECISION_BY_USER('u'),
     DECISION_BY_STATION('s'),
     DECISION_BY_DEVICE('d'),
+    MODEL_CHUNK('o'),
     MOVEMENT('m'),
     OBSERVATION('b'),
     JOURNAL('j'),

@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulated replicas with RocksDB archives, which rebuild them from the intact parts of corrupt ones. */
 class ArchiveSalvageTest {
@@ -35,18 +37,20 @@ class ArchiveSalvageTest {
     @TempDir
     Path directory;
 
-    @Test
-    void restoresEveryEntryWhenADifferentBlockIsCorruptOnEachReplica() throws IOException {
+    /** The first entries of the archive of a large model are the chunks that its snapshot refers to. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresEveryEntryWhenADifferentBlockIsCorruptOnEachReplica(boolean isModelLarge) throws IOException {
         SimulatedWorld world = new SimulatedWorld(1);
         SimulatedReplicaGroup group = new SimulatedReplicaGroup(
                 world,
                 3,
-                new TestNetworkBuilder()
+                (isModelLarge ? LargeModelTest.createLargeNetwork(1) : new TestNetworkBuilder())
                         .addBreaker("A.Q0", "A.1", "A.2", Position.OPEN)
                         .buildDefinition(),
                 RuleModes.DEFAULTS);
         group.waitUntil("readiness", group::areAllReady);
-        world.runFor(100_000_000);
+        world.runFor(isModelLarge ? 2_000_000_000 : 100_000_000);
         for (int index = 0; index < DECISION_COUNT; index++) {
             group.awaitResult(group.getLeader()
                     .getService()

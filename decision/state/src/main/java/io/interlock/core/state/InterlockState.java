@@ -87,6 +87,9 @@ public final class InterlockState implements OrderContext {
     int formatLevel = FormatLevel.OLDEST;
 
     @Nullable
+    EncodedModel encodedModel;
+
+    @Nullable
     NetworkTables tables;
 
     @Nullable
@@ -127,6 +130,7 @@ public final class InterlockState implements OrderContext {
         state.settings = snapshot.settings();
         NetworkTables.Snapshot network = snapshot.network();
         if (network != null) {
+            state.encodedModel = network.model();
             state.tables =
                     NetworkTables.fromSnapshot(network, models.getCompiledModel(network.model()), state.logTimeMs);
             state.supervision = new Supervision(
@@ -147,7 +151,7 @@ public final class InterlockState implements OrderContext {
                 users.getCredentials(),
                 overrides.getValues(),
                 proposals.getValues(),
-                tables == null ? null : tables.createSnapshot(),
+                tables == null ? null : tables.createSnapshot(getEncodedModel()),
                 formatLevel == FormatLevel.OLDEST ? null : formatLevel,
                 formatLevel < Supervision.FORMAT_LEVEL ? null : getSupervision().createSnapshot(),
                 settings,
@@ -187,6 +191,7 @@ public final class InterlockState implements OrderContext {
         restoreLogTimeMs = source.restoreLogTimeMs;
         formatLevel = source.formatLevel;
         ruleModes = source.ruleModes;
+        encodedModel = source.encodedModel;
         users = source.users;
         settings = source.settings;
 
@@ -294,7 +299,7 @@ public final class InterlockState implements OrderContext {
     }
 
     public EncodedModel getEncodedModel() {
-        return getTables().grid().getCompiledModel().getEncoded();
+        return requireNonNull(encodedModel, "the state has no bootstrap entry");
     }
 
     /** Returns null until a leader at format level 2 has logged them. */

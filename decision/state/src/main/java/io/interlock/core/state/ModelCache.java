@@ -37,6 +37,11 @@ public final class ModelCache {
         return getCompiledModel(model).getGrid();
     }
 
+    /** Returns a cache with the same decoder, and no model. */
+    public ModelCache createEmptyCopy() {
+        return new ModelCache(decoder);
+    }
+
     /** Shares the compiled models of {@code other}, whose order of eviction stays unchanged. */
     public void addModelsOf(ModelCache other) {
         other.listModels().forEach(this::storeModel);
@@ -62,7 +67,7 @@ public final class ModelCache {
         }
         // A second thread that needs the same model waits for the first one's result.
         CompiledModel compiled = compilationsByHash.computeIfAbsent(
-                model.hash(), hash -> storeModel(new CompiledModel(model, GridModel.compile(decoder.apply(model)))));
+                model.hash(), hash -> storeModel(new CompiledModel(hash, GridModel.compile(decoder.apply(model)))));
         compilationsByHash.remove(model.hash());
         return compiled;
     }
@@ -88,7 +93,7 @@ public final class ModelCache {
     }
 
     private synchronized CompiledModel storeModel(CompiledModel model) {
-        CompiledModel stored = modelsByHash.computeIfAbsent(model.getEncoded().hash(), hash -> model);
+        CompiledModel stored = modelsByHash.computeIfAbsent(model.getHash(), hash -> model);
         if (modelsByHash.size() > CAPACITY) {
             modelsByHash.pollFirstEntry();
         }

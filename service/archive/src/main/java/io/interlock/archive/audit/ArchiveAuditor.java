@@ -52,7 +52,7 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
             archive.verifyHashChain();
             archive.scanEntries(0, this::countEntry);
             lastHash = lastJournaledEntry.formatHash();
-            HistoryReplayer.replayHistory(history, 0, this);
+            HistoryReplayer.replayHistory(archive, history, 0, this);
         } catch (CorruptStoreException | InvalidInputException e) {
             addMismatch(String.valueOf(e.getMessage()));
         }

@@ -48,7 +48,7 @@ public record DecisionExplanation(
             throw new InvalidInputException("the archive has no decision \"" + decisionId + "\"");
         }
         List<Replay> replays = new ArrayList<>();
-        HistoryReplayer.replayHistory(history, decision.networkVersion(), (state, entry) -> {
+        HistoryReplayer.replayHistory(archive, history, decision.networkVersion(), (state, entry) -> {
             if (state.getVersion() == decision.networkVersion()) {
                 replays.add(captureState(state, entry, decision));
             }

@@ -2,6 +2,7 @@ package io.interlock.archive.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -9,7 +10,6 @@ import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
-import io.interlock.protocol.codec.ModelCodec;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,8 @@ public final class HistoryReplayer {
     }
 
     /** Replays from the last checkpoint at or before {@code networkVersion}, or else from the start. */
-    public static void replayHistory(History history, long networkVersion, Visitor visitor) {
-        ModelCache models = new ModelCache(ModelCodec::decodeModel);
+    public static void replayHistory(Archive archive, History history, long networkVersion, Visitor visitor) {
+        ModelCache models = new ModelCache(archive.getModelStore()::loadModel);
         history.scanItems(networkVersion, new HistoryReplayer(models, new InterlockState(models), visitor)::replayItem);
     }
 

@@ -6,7 +6,6 @@ import io.interlock.archive.History;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
-import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.http.ReplayRange;
 import java.lang.ref.SoftReference;
 import java.time.Instant;
@@ -19,7 +18,7 @@ public final class StateReplayer {
     private final ModelCache activeModels;
 
     /** A cache of its own, so that an old model never evicts one that the state thread needs. */
-    private final ModelCache models = new ModelCache(ModelCodec::decodeModel);
+    private final ModelCache models;
 
     private SoftReference<@Nullable InterlockState> lastState = new SoftReference<>(null);
     private int truncationCount;
@@ -28,6 +27,7 @@ public final class StateReplayer {
     public StateReplayer(History history, ModelCache activeModels) {
         this.history = history;
         this.activeModels = activeModels;
+        models = activeModels.createEmptyCopy();
     }
 
     public ReplayRange getRange() {

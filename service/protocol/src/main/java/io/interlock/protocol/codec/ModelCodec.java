@@ -18,6 +18,7 @@ public final class ModelCodec {
         return new EncodedModel(Sha256.computeHex(bytes), Base64.getEncoder().encodeToString(Gzip.compress(bytes)));
     }
 
+    /** {@code model} must be inline. */
     public static ModelDefinition decodeModel(EncodedModel model) {
         try (GZIPInputStream input =
                 new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(model.content())))) {

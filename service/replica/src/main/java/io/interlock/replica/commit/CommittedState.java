@@ -222,6 +222,10 @@ public final class CommittedState implements Executor {
         }
         archiveWriter.enqueueEntry(
                 History.Item.ofEntry(version, encoded.bytes()), encoded.entry().wallTimeMs(), archiveEntry);
+        if (effects.proposedModel() != null) {
+            // From now on, any thread may load the model's chunks.
+            archiveWriter.writeBacklog();
+        }
         unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
         if (effects.modelChanged() || encoded.entry().content() instanceof EntryContent.Setups) {
             snapshotDueLogTimeMs = state.getLogTimeMs() + MODEL_SNAPSHOT_DELAY_MS;

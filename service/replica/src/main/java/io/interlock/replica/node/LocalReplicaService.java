@@ -3,12 +3,16 @@ package io.interlock.replica.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.ModelStore;
 import io.interlock.archive.audit.StateReplayer;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.Role;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
@@ -27,6 +31,8 @@ import io.interlock.replica.RequestCredential;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.AdmissionLimiter;
 import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.archiving.ReceiptKey;
+import io.interlock.replica.commit.ModelUploader;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.monitoring.StatusTracker;
@@ -38,6 +44,7 @@ import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +60,7 @@ final class LocalReplicaService implements ReplicaService {
     private final OperationRouter router;
     private final StatusTracker statusTracker;
     private final AdmissionLimiter limiter;
+    private final UploadQuota uploadQuota;
     private final QueryRunner queries;
     private final ReplyBatcher replies;
     private final RequestCredential credential;
@@ -63,6 +71,7 @@ final class LocalReplicaService implements ReplicaService {
         this.statusTracker = statusTracker;
         credential = RequestCredential.INTERNAL;
         limiter = new AdmissionLimiter(context.settings().maxPendingRequestsPerUser());
+        uploadQuota = new UploadQuota();
         queries = new QueryRunner(context, statusTracker);
         replies = new ReplyBatcher(context.getLoop(), context.environment().encoderExecutor());
         Gauge.builder("interlock.pending.requests", limiter::getPendingCount)
@@ -75,6 +84,7 @@ final class LocalReplicaService implements ReplicaService {
         router = base.router;
         statusTracker = base.statusTracker;
         limiter = base.limiter;
+        uploadQuota = base.uploadQuota;
         queries = base.queries;
         replies = base.replies;
         this.credential = credential;
@@ -101,12 +111,55 @@ final class LocalReplicaService implements ReplicaService {
 
     @Override
     public CompletableFuture<Resource> submitRequest(Submission submission) {
+        if (submission.request() instanceof Request.ProposeModel proposal
+                && needsUpload(submission, proposal.model())) {
+            return proposeInChunks(submission.user(), proposal);
+        }
         return admitSubmission(submission, false);
+    }
+
+    private CompletableFuture<Resource> proposeInChunks(String user, Request.ProposeModel proposal) {
+        AtomicInteger chunkCount = new AtomicInteger();
+        return ModelUploader.uploadModel(context, proposal.model(), chunk -> {
+                    uploadQuota.acquireChunk(user, context.getLoop().getMonotonicTimeNs());
+                    chunkCount.incrementAndGet();
+                    return admitOperation(
+                            user,
+                            /* isUrgent= */ false,
+                            /* isCopy= */ false,
+                            new LeaderOperation.StoreModelChunk(chunk),
+                            ADMINISTRATION_TIMEOUT_MS);
+                })
+                .thenComposeAsync(
+                        reference -> submitRequest(new Submission(
+                                user,
+                                new Request.ProposeModel(proposal.requestId(), reference, proposal.justification()))),
+                        context.environment().backgroundExecutor())
+                .thenApply(reply -> {
+                    uploadQuota.releaseChunks(user, chunkCount.get());
+                    return reply;
+                });
+    }
+
+    /** A retry of a proposal from before {@link EncodedModel#CHUNK_LEVEL} stays inline, so that it equals its receipt. */
+    private boolean needsUpload(Submission submission, EncodedModel model) {
+        User user = context.committed().getPublishedUsers().findUser(submission.user());
+        if (!ModelStore.needsChunks(model, context.committed().getPublishedFormatLevel())
+                || user == null
+                || !user.hasRole(Role.ADMINISTRATOR)) {
+            return false;
+        }
+        ReceiptKey key = ReceiptKey.of(submission);
+        Receipt original = key == null ? null : context.committed().getRecords().findReceipt(key);
+        return original == null || !original.submission().equals(submission);
     }
 
     @Override
     public CompletableFuture<Resource> submitCopy(Submission submission) {
-        return admitSubmission(submission, true);
+        // All attempts of a proposal must have the same form, inline or as a reference.
+        return submission.request() instanceof Request.ProposeModel
+                ? submitRequest(submission)
+                : admitSubmission(submission, true);
     }
 
     private CompletableFuture<Resource> admitSubmission(Submission submission, boolean isCopy) {

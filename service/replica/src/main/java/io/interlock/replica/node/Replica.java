@@ -33,6 +33,7 @@ import io.interlock.replica.routing.ReceiptListener;
 import io.interlock.replica.sequencer.OperationExecutor;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.replica.supervision.MemberMonitor;
+import io.interlock.replica.supervision.ModelArchiver;
 import io.interlock.replica.supervision.ObservationRecorder;
 import io.interlock.replica.supervision.ScanScheduler;
 import io.interlock.replica.supervision.SupervisionMetrics;
@@ -83,6 +84,7 @@ public final class Replica implements LogListener {
     private @Nullable Sequencer sequencer;
     private Cancellable gridScans = () -> {};
     private Cancellable memberChecks = () -> {};
+    private Cancellable modelArchiving = () -> {};
     private boolean isLeadershipPublished;
 
     /** The last term whose leader this replica has known. */
@@ -288,6 +290,7 @@ public final class Replica implements LogListener {
         sequencer = leader;
         gateways.followSequencer(leader);
         gridScans = ScanScheduler.start(context, leader);
+        modelArchiving = ModelArchiver.start(context, leader);
         memberChecks = MemberMonitor.start(context, leader, peerLevels);
         receiver.startExecuting(
                 clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.term()),
@@ -331,6 +334,7 @@ public final class Replica implements LogListener {
             sequencer.close();
             gridScans.cancel();
             memberChecks.cancel();
+            modelArchiving.cancel();
             sequencer = null;
             receiver = new OperationReceiver(0);
             isLeadershipPublished = false;

@@ -2,15 +2,18 @@ package io.interlock.replica.peer;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.state.log.EntryContent;
 import org.jspecify.annotations.Nullable;
 
 /** Work that only the leader can do. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = LeaderOperation.Decide.class, name = "decide"),
+    @JsonSubTypes.Type(value = LeaderOperation.StoreModelChunk.class, name = "storeModelChunk"),
     @JsonSubTypes.Type(value = LeaderOperation.AddMember.class, name = "addMember"),
     @JsonSubTypes.Type(value = LeaderOperation.RemoveMember.class, name = "removeMember"),
     @JsonSubTypes.Type(value = LeaderOperation.TransferLeadership.class, name = "transferLeadership")
@@ -30,6 +33,10 @@ public sealed interface LeaderOperation {
 
     /** Decides and logs a request. */
     record Decide(Submission submission) implements LeaderOperation {}
+
+    /** Logs a part of a model that an administrator is about to propose. */
+    @SinceLevel(EncodedModel.CHUNK_LEVEL)
+    record StoreModelChunk(EntryContent.ModelChunk chunk) implements LeaderOperation {}
 
     /** Adds a member, or changes its address. */
     record AddMember(

@@ -10,7 +10,6 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.decider.StateQueries;
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.commit.ReplicaContext;
@@ -54,13 +53,17 @@ public final class OperationExecutor {
         switch (request.operation()) {
             case LeaderOperation.Decide(Submission submission) -> {
                 Consumer<OperationResult> traced = context.getTracer().traceAtLeader(submission, callback);
-                prepareSubmission(sequencer.getSpeculativeState(), submission, rejection -> {
+                prepareSubmission(sequencer, submission, rejection -> {
                     if (rejection == null) {
                         sequencer.submitRequest(submission, request.tokenHash(), request.deadlineLogTimeMs(), traced);
                     } else {
                         traced.accept(new OperationResult.Rejected(rejection));
                     }
                 });
+            }
+            case LeaderOperation.StoreModelChunk(EntryContent.ModelChunk chunk) -> {
+                sequencer.submitReport(chunk);
+                sequencer.runAfterCommit(() -> reportResult(CompletableFuture.completedFuture(null), callback));
             }
             case LeaderOperation.AddMember add ->
                 changeMembership(sequencer, add.user(), add.replicaId(), add.address(), callback);
@@ -119,10 +122,11 @@ public final class OperationExecutor {
     }
 
     /** Does the slow part of an administrator's model update in the background, then calls {@code waiter} with any error. */
-    private void prepareSubmission(InterlockState state, Submission submission, Consumer<@Nullable Rejection> waiter) {
+    private void prepareSubmission(Sequencer sequencer, Submission submission, Consumer<@Nullable Rejection> waiter) {
         EncodedModel model = switch (submission.request()) {
             case Request.ProposeModel proposal -> proposal.model();
-            case Request.ApproveChange approval -> state.findProposedModel(approval.changeId());
+            case Request.ApproveChange approval ->
+                sequencer.getSpeculativeState().findProposedModel(approval.changeId());
             default -> null;
         };
         User user =
@@ -132,6 +136,16 @@ public final class OperationExecutor {
             return;
         }
         boolean isProposal = submission.request() instanceof Request.ProposeModel;
+        if (isProposal) {
+            // The archive then has the chunks, and no entry that a restore has replaced.
+            sequencer.runAfterCommit(() -> context.committed()
+                    .execute(() -> context.getLoop().execute(() -> prepareModel(model, true, waiter))));
+        } else {
+            prepareModel(model, false, waiter);
+        }
+    }
+
+    private void prepareModel(EncodedModel model, boolean isProposal, Consumer<@Nullable Rejection> waiter) {
         if (isProposal && !waitersByModel.containsKey(model) && waitersByModel.size() >= MAX_COMPILING_MODELS) {
             waiter.accept(
                     new Rejection(Rejection.Kind.CONFLICT, MAX_COMPILING_MODELS + " other models are being validated"));
@@ -172,6 +186,9 @@ public final class OperationExecutor {
 
     private @Nullable Rejection compileModel(EncodedModel model) {
         try {
+            context.committed().getArchiveWriter().writeBacklog();
+            // A cached model needs no chunk here, but every other replica does.
+            context.environment().archive().getModelStore().requireChunks(model);
             context.committed()
                     .getModels()
                     .prepareUpdate(model, context.committed().getSummary().modelHash());

@@ -5,7 +5,6 @@ import io.interlock.archive.BackupFile;
 import io.interlock.archive.History;
 import io.interlock.archive.store.MemoryStore;
 import io.interlock.core.state.ModelCache;
-import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
@@ -144,6 +143,7 @@ public final class SimulatedReplica {
                         false),
                 new ReplicationEnvironment(
                         process, process, () -> 0, diskExecutor, diskExecutor, network, logStorage, random));
+        Archive archive = archiveOpener.get();
         environment = new ReplicaEnvironment(
                 process,
                 process,
@@ -155,9 +155,9 @@ public final class SimulatedReplica {
                 List.of(worker, worker),
                 network,
                 new ObservedLog(process, log, observers),
-                archiveOpener.get(),
+                archive,
                 new History(historyStore, Duration.ofHours(1), Long.MAX_VALUE),
-                new ModelCache(ModelCodec::decodeModel),
+                new ModelCache(archive.getModelStore()::loadModel),
                 () -> {
                     process.advanceClock(Duration.ofMillis(decisionDurationMs).toNanos());
                     return Instant.ofEpochMilli(wallOffsetMs).plusNanos(world.getTimeNs());

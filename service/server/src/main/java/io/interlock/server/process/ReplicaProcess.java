@@ -8,7 +8,6 @@ import io.interlock.archive.ReplicaStores;
 import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.state.ModelCache;
-import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.http.ReplicaProfile.SpanKind;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaEnvironment;
@@ -143,7 +142,9 @@ public final class ReplicaProcess implements AutoCloseable {
         }
         ReplicaSettings settings = configuration.createReplicaSettings();
         // In a cold JVM the model, TLS and the stores each take several 100 ms to load.
-        ModelCache models = new ModelCache(ModelCodec::decodeModel);
+        CompletableFuture<Archive> archive = new CompletableFuture<>();
+        ModelCache models =
+                new ModelCache(model -> archive.join().getModelStore().loadModel(model));
         PreloadedState preloaded = new PreloadedState();
         preloaded.startLoading(
                 () -> ReplicatedLogs.peekSnapshot(configuration.createLogStorage()), models, START_UP_EXECUTOR);
@@ -153,6 +154,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory(), storeWatchdog);
+        archive.complete(opened.archive());
         ReplicaEnvironment environment =
                 createEnvironment(configuration, addResource(opened.archive()), models, network, registry);
         new JvmMemoryMetrics().bindTo(registry);

@@ -143,7 +143,13 @@ public final class LongHistoryGenerator {
 
     private ArchiveEntry shiftEntry(ArchiveEntry entry, long offset) {
         long version = entry.networkVersion() + offset;
-        return new ArchiveEntry(version, computeWallTimeMs(version), entry.receipt(), entry.events(), entry.restore());
+        return new ArchiveEntry(
+                version,
+                computeWallTimeMs(version),
+                entry.receipt(),
+                entry.events(),
+                entry.restore(),
+                entry.modelChunk());
     }
 
     private long computeWallTimeMs(long version) {

@@ -1,5 +1,6 @@
 package io.interlock.benchmarks.trace;
 
+import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.archive.audit.HistoryReplayer;
 import io.interlock.archive.store.RocksDbStore;
@@ -50,12 +51,13 @@ public final class TraceRecorder implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         GridModel model = Trace.createModel(grid, modelFile);
-        try (History history = new History(
+        try (Archive archive = new Archive(RocksDbStore.openReadOnly(dataDirectory.resolve(Archive.DIRECTORY_NAME)));
+                History history = new History(
                         RocksDbStore.openReadOnly(dataDirectory.resolve(History.DIRECTORY_NAME)),
                         Duration.ofMillis(Long.MAX_VALUE),
                         Long.MAX_VALUE);
                 TraceWriter writer = new TraceWriter(outputFile, grid, model)) {
-            HistoryReplayer.replayHistory(history, 0, new Recording(writer));
+            HistoryReplayer.replayHistory(archive, history, 0, new Recording(writer));
         }
         return 0;
     }

@@ -10,6 +10,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.Sha256;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.api.telemetry.ObjectEvent;
@@ -20,6 +21,7 @@ import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.format.SinceLevel;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Findings.class, name = "findings"),
     @JsonSubTypes.Type(value = EntryContent.Observations.class, name = "observations"),
     @JsonSubTypes.Type(value = EntryContent.InitialSettings.class, name = "initialSettings"),
+    @JsonSubTypes.Type(value = EntryContent.ModelChunk.class, name = "modelChunk"),
+    @JsonSubTypes.Type(value = EntryContent.ModelArchived.class, name = "modelArchived"),
     @JsonSubTypes.Type(value = EntryContent.Conflict.class, name = "conflict"),
     @JsonSubTypes.Type(value = EntryContent.Membership.class, name = "membership"),
     @JsonSubTypes.Type(value = EntryContent.Answer.class, name = "answer")
@@ -172,6 +176,23 @@ public sealed interface EntryContent {
             this(receipt, permit, List.of(), null);
         }
     }
+
+    /** A part of the content of an {@link EncodedModel}. It changes no state; the archive keeps it under its hash. */
+    @SinceLevel(EncodedModel.CHUNK_LEVEL)
+    record ModelChunk(String content) implements EntryContent {
+        public String computeHash() {
+            return Sha256.computeHex(content.getBytes(StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public String toString() {
+            return "ModelChunk[" + computeHash() + "]";
+        }
+    }
+
+    /** Replaces the active model by {@code reference} if their hashes are equal. Earlier entries have all its chunks. */
+    @SinceLevel(EncodedModel.CHUNK_LEVEL)
+    record ModelArchived(EncodedModel reference) implements EntryContent {}
 
     /** A request that conflicted with the state. It only binds the {@code requestId} to that reply. */
     @SinceLevel(4)

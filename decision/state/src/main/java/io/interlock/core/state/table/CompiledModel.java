@@ -1,6 +1,5 @@
 package io.interlock.core.state.table;
 
-import io.interlock.core.api.EncodedModel;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * computed on first use, off the state thread, because a restart does not need them.
  */
 public final class CompiledModel {
-    private final EncodedModel encoded;
+    private final String hash;
     private final GridModel grid;
     private final EquipmentIndex equipment;
 
@@ -25,14 +24,14 @@ public final class CompiledModel {
 
     private record ModelFingerprints(Fingerprints points, Fingerprints sections) {}
 
-    public CompiledModel(EncodedModel encoded, GridModel grid) {
-        this.encoded = encoded;
+    public CompiledModel(String hash, GridModel grid) {
+        this.hash = hash;
         this.grid = grid;
         equipment = new EquipmentIndex(grid);
     }
 
-    public EncodedModel getEncoded() {
-        return encoded;
+    public String getHash() {
+        return hash;
     }
 
     public GridModel getGrid() {

@@ -44,7 +44,7 @@ public final class ModelMigration {
     private final NetworkTables blankTables;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
-        previousModelHash = previous.getEncoded().hash();
+        previousModelHash = previous.getHash();
         previousPoints = new int[next.getGrid().getPoints().size()];
         Arrays.setAll(previousPoints, point -> next.findEqualPoint(point, previous));
         int[] previousSections = new int[next.getGrid().getSectionCount()];
@@ -166,7 +166,7 @@ public final class ModelMigration {
     }
 
     boolean startsFrom(CompiledModel model) {
-        return previousModelHash.equals(model.getEncoded().hash());
+        return previousModelHash.equals(model.getHash());
     }
 
     /** Returns the equal point of the previous model, or {@link IdIndex#ABSENT}. */

@@ -80,9 +80,9 @@ public record NetworkTables(
         return tables;
     }
 
-    public Snapshot createSnapshot() {
+    public Snapshot createSnapshot(EncodedModel model) {
         return new Snapshot(
-                grid.getCompiledModel().getEncoded(),
+                model,
                 grid.getSectionVersions(),
                 Base64.getEncoder().encodeToString(stations.getReportedCodes()),
                 stations.getStreams(),

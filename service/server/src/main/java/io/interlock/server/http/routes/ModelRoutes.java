@@ -12,6 +12,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ModelCache;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.http.ApiHeaders;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The active model, and the proposal and review of a new one. */
 final class ModelRoutes {
@@ -54,23 +56,30 @@ final class ModelRoutes {
     }
 
     private CompletableFuture<?> downloadModel(Exchange exchange) {
-        return streamModel(exchange, InterlockState::getModel, GridModel::getDefinition);
+        return streamModel(exchange, state -> {
+            GridModel model = state.getModel();
+            return () -> model;
+        });
     }
 
     private CompletableFuture<?> downloadProposedModel(Exchange exchange) {
         String changeId = exchange.getParameter("changeId");
-        return streamModel(exchange, state -> findProposedModel(state, changeId), ModelCodec::decodeModel);
+        return streamModel(exchange, state -> {
+            ModelCache models = state.getModels();
+            EncodedModel model = findProposedModel(state, changeId);
+            return () -> models.prepareModel(model);
+        });
     }
 
-    /** Runs {@code query} on the state thread, and {@code decoder} on a worker. */
-    private <T> CompletableFuture<?> streamModel(
-            Exchange exchange, Function<InterlockState, T> query, Function<T, ModelDefinition> decoder) {
+    /** Runs {@code query} on the thread of the committed state, and its result on a worker. */
+    private CompletableFuture<?> streamModel(Exchange exchange, Function<InterlockState, Supplier<GridModel>> query) {
         return context.downloads()
                 .streamResponse(
                         exchange,
                         ApiHeaders.JSON,
                         () -> context.service().queryState(exchange.getUser().name(), Consistency.LINEARIZABLE, query),
-                        (model, output) -> Json.getMapper().writeValue(output, decoder.apply(model)));
+                        (model, output) ->
+                                Json.getMapper().writeValue(output, model.get().getDefinition()));
     }
 
     private CompletableFuture<Resource> proposeModel(Exchange exchange) {
