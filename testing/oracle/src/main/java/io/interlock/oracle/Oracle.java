@@ -1,5 +1,6 @@
 package io.interlock.oracle;
 
+import java.util.stream.Stream;
 import static io.interlock.oracle.Worlds.existsWorld;
 import static io.interlock.oracle.Worlds.withValue;
 
@@ -101,7 +102,7 @@ public final class Oracle {
                 .filter(device -> network.isOpening(command)
                         && !holdsInAllWorlds(
                                 command,
-                                getInitialValues(command, OracleCode.BYPASS_REMOVAL, state.listOutstanding()),
+                                network.runAllSources(getInitialValues(command, OracleCode.BYPASS_REMOVAL, state.listOutstanding())),
                                 transition -> !transition.newlyLoads(device)))
                 .toList();
     }
@@ -123,12 +124,11 @@ public final class Oracle {
                 transition -> transition.violatesRule(rule));
     }
 
-    /** Returns whether, for some positions of the permitted and reclosing devices, no value of the unknown readings avoids the rule. */
+    /** Returns whether, for some positions of the permitted and reclosing devices and the running sources, no value of the unknown readings avoids the rule. */
     public boolean isViolationIndependentOfUnknowns(TestCommand command, OracleCode rule) {
-        List<String> devices = state.listMovableDevices(state.listOutstanding()).stream()
-                .filter(device -> !device.equals(command.device())
-                        && !state.getReading(device).isUnknown())
-                .toList();
+        List<String> devices = Stream.concat(state.listMovableDevices(state.listOutstanding()).stream()
+                .filter(device -> !device.equals(command.device()) && !state.getReading(device).isUnknown()),
+                network.followingNodes.stream().map(OracleNetwork::getRunPoint)).toList();
         for (int positions = 0; positions < 1 << devices.size(); positions++) {
             Map<String, Boolean> values = getInitialValues(command, rule, List.of());
             for (int index = 0; index < devices.size(); index++) {
@@ -158,7 +158,7 @@ public final class Oracle {
         if (rule == OracleCode.UNDEFINED_AREA) {
             return command.isClose()
                     && network.getTerminals(command.device()).stream()
-                            .map(node -> new OracleColoring(state).getColor(node, values))
+                            .map(node -> new OracleColoring(state).getColor(node, values, false))
                             .anyMatch(color -> color.name().equals("UNDEFINED") || !color.isCertain());
         }
         return existsWorld(values, world -> new Transition(state, command, world).violatesRule(rule))
@@ -188,7 +188,7 @@ public final class Oracle {
             case BYPASS_REMOVAL ->
                 listTravelingDisconnectors().stream()
                         .anyMatch(device ->
-                                holdsInAllWorlds(command, values, transition -> transition.newlyLoads(device)));
+                                holdsInAllWorlds(command, network.runAllSources(values), transition -> transition.newlyLoads(device)));
             default -> removesEarthOfHold(command, values);
         };
     }
@@ -203,11 +203,11 @@ public final class Oracle {
     }
 
     private boolean interruptsLoad(TestCommand command, Map<String, Boolean> values, String node) {
-        if (!holdsInAllWorlds(command, values, transition -> transition.isEnergized(node, transition.before))) {
+        if (!holdsInAllWorlds(command, values, transition -> transition.isSupplied(node, transition.before))) {
             return false;
         }
         Transition possible = new Transition(state, command, point -> values.getOrDefault(point, true));
-        return holdsInAllWorlds(command, values, transition -> !transition.isEnergized(node, transition.after))
+        return holdsInAllWorlds(command, values, transition -> !transition.isSupplied(node, transition.after))
                 || (values.getOrDefault(command.device(), false)
                         && possible.reachesAny(node, possible.before, network.sourceNodes)
                         && !possible.reachesAny(node, possible.after, network.sourceNodes)

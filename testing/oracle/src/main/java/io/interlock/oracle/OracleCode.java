@@ -19,7 +19,8 @@ public enum OracleCode {
     BYPASS_REMOVAL,
     EARTH_SPREAD,
     UNDEFINED_AREA,
-    TAGGED,
+ UNPROVEN_ISLAND,
+ TAGGED,
     POSITION_UNKNOWN,
     ALREADY_IN_POSITION,
     DEVICE_RESERVED,
@@ -49,7 +50,7 @@ public enum OracleCode {
 
     Mode getDefaultMode() {
         return switch (this) {
-            case EARTH_BOUNDARY_LOAD, DISCONNECTOR_CHARGING, LOAD_INTERRUPTION, NETWORK_SPLIT, BYPASS_REMOVAL ->
+            case EARTH_BOUNDARY_LOAD, DISCONNECTOR_CHARGING, LOAD_INTERRUPTION, NETWORK_SPLIT, BYPASS_REMOVAL, UNPROVEN_ISLAND ->
                 Mode.OVERRIDABLE;
             case EARTH_SPREAD, UNDEFINED_AREA -> Mode.DO_NOT_CHECK;
             default -> Mode.LOCKED;

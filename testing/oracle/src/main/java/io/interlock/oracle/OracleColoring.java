@@ -25,19 +25,25 @@ public final class OracleColoring {
         return getColor(node, getValues());
     }
 
-    OracleColor getColor(String node, Map<String, Boolean> values) {
+    private OracleColor getColor(String node, Map<String, Boolean> values) {
+        return getColor(node, values, true);
+    }
+
+    /** For UNDEFINED_AREA, {@code doubtsDead} is false: a grid-following source alone does not make DEAD uncertain. */
+    OracleColor getColor(String node, Map<String, Boolean> values, boolean doubtsDead) {
         World certain = point -> values.getOrDefault(point, false);
         World possible = point -> values.getOrDefault(point, true);
         if (reachesVoltage(node, certain, certain)) {
             return new OracleColor(reachesEarth(node, certain) ? "UNDEFINED" : "ENERGIZED", true);
         }
-        if (reachesVoltage(node, possible, certain)) {
+        boolean mayRun = network.reachesNode(node, possible, Scope.CONDUCTING, network.followingNodes::contains);
+ if (reachesVoltage(node, possible, certain) || (mayRun && reachesEarth(node, possible))) {
             return new OracleColor(reachesEarth(node, possible) ? "UNDEFINED" : "ENERGIZED", false);
         }
         if (reachesEarth(node, possible)) {
             return new OracleColor("EARTHED", reachesEarth(node, certain));
         }
-        return new OracleColor("DEAD", !reachesVoltage(node, possible, possible));
+        return new OracleColor("DEAD", !reachesVoltage(node, possible, possible) && !(mayRun && doubtsDead));
     }
 
     public OracleColor getColorBefore(TestCommand command, String node) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The oracle's own graph, on string ids. It shares no code with the evaluator. */
 final class OracleNetwork {
-    /** Returns whether a switch is closed or a sensor is live. */
+    /** Returns whether a switch is closed, a sensor is live, or the source of a run point is running. */
     @FunctionalInterface
     interface World {
         World ALL_OPEN = point -> false;
@@ -55,7 +55,10 @@ final class OracleNetwork {
     record Edge(String kind, @Nullable String device, String target) {}
 
     final ModelDefinition model;
+    /** The nodes of grid-forming sources. */
     final Set<String> sourceNodes = new HashSet<>();
+
+    final Set<String> followingNodes = new HashSet<>();
     final Set<String> loadNodes = new HashSet<>();
     final Set<String> customerNodes = new HashSet<>();
     final Set<String> branchNodes = new HashSet<>();
@@ -78,7 +81,7 @@ final class OracleNetwork {
         model.transformers().forEach(transformer -> addEdges("TRANSFORMER", null, transformer.nodes()));
         Stream.concat(model.lines().stream(), model.transformers().stream())
                 .forEach(branch -> branchNodes.addAll(branch.nodes()));
-        model.sources().forEach(source -> sourceNodes.add(source.node()));
+        model.sources().forEach(source -> (source.gridFollowing() ? followingNodes : sourceNodes).add(source.node()));
         model.sources().stream()
                 .filter(source -> source.externalNetwork() != null)
                 .collect(Collectors.groupingBy(
@@ -96,6 +99,18 @@ final class OracleNetwork {
                 id, new Switch(id, null, "", SwitchKind.EARTHING_SWITCH, node, null, Position.OPEN, false));
         extended.getEarths(node).add(id);
         return extended;
+    }
+
+    /** Returns the point by which a world decides whether the grid-following source at {@code node} runs. */
+    static String getRunPoint(String node) {
+        return "running at " + node;
+    }
+
+    /** Returns {@code values} with each grid-following source running. */
+    Map<String, Boolean> runAllSources(Map<String, Boolean> values) {
+        Map<String, Boolean> running = new HashMap<>(values);
+        followingNodes.forEach(node -> running.put(getRunPoint(node), true));
+        return running;
     }
 
     Switch getSwitch(String id) {

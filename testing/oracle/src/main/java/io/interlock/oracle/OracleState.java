@@ -36,7 +36,8 @@ public final class OracleState {
     final List<Permit> permits = new ArrayList<>();
     final Set<String> heldNodes = new TreeSet<>();
     final Set<String> reclosingBreakers = new TreeSet<>();
-    final Set<String> portableEarthNodes = new TreeSet<>();
+    final Set<String> recentlyMovedSwitches = new TreeSet<>();
+ final Set<String> portableEarthNodes = new TreeSet<>();
     private final Map<OracleCode, Mode> modes = new EnumMap<>(OracleCode.class);
 
     public OracleState(ModelDefinition model) {
@@ -54,7 +55,8 @@ public final class OracleState {
         permits.addAll(original.permits);
         heldNodes.addAll(original.heldNodes);
         reclosingBreakers.addAll(original.reclosingBreakers);
-        portableEarthNodes.addAll(original.portableEarthNodes);
+        recentlyMovedSwitches.addAll(original.recentlyMovedSwitches);
+ portableEarthNodes.addAll(original.portableEarthNodes);
         modes.putAll(original.modes);
     }
 
@@ -81,6 +83,11 @@ public final class OracleState {
     /** Starts or ends the time after a trip of {@code breaker} in which it may reclose by itself. */
     public void setReclosing(String breaker, boolean isReclosing) {
         setMembership(reclosingBreakers, breaker, isReclosing);
+    }
+
+    /** Sets whether {@code device} has read OPEN for only a part of the last 3 s. */
+    public void setRecentlyMoved(String device, boolean isRecentlyMoved) {
+        setMembership(recentlyMovedSwitches, device, isRecentlyMoved);
     }
 
     /** Adds the permit for {@code command}, or changes its phase. ISSUED and DISPATCHED count as its last check. */
@@ -195,7 +202,7 @@ public final class OracleState {
 
     @Override
     public String toString() {
-        return "permits %s%nholds %s%nportable earths %s%nreclosing %s%nmodes %s"
-                .formatted(permits, heldNodes, portableEarthNodes, reclosingBreakers, modes);
+        return "permits %s%nholds %s%nportable earths %s%nreclosing %s%nrecently moved %s%nmodes %s"
+                .formatted(permits, heldNodes, portableEarthNodes, reclosingBreakers, recentlyMovedSwitches, modes);
     }
 }

@@ -55,7 +55,8 @@ final class Transition {
             case VOLTAGE_PRESENT ->
                 isEarthing && network.reachesNode(node, before, Scope.CONDUCTING, this::hasLiveSensor);
             case UNSYNCHRONIZED_PARALLEL -> isConnecting && !isSupervised && isBetweenIslands(before);
-            case DISCONNECTOR_UNDER_LOAD ->
+            case UNPROVEN_ISLAND -> isConnecting && !isSupervised && holdsForEitherSide(this::joinsUnprovenIsland);
+ case DISCONNECTOR_UNDER_LOAD ->
                 kind == SwitchKind.DISCONNECTOR && getDuty(command.device(), before) == Duty.LOAD;
             case DISCONNECTOR_CHARGING ->
                 kind == SwitchKind.DISCONNECTOR && getDuty(command.device(), before) == Duty.CHARGING;
@@ -77,8 +78,13 @@ final class Transition {
         return network.reachesNode(start, world, Scope.CONDUCTING, this::isSource);
     }
 
+    /** As {@link #isEnergized}, but grid-following sources neither energize a side nor explain a sensor. */
+    boolean isSupplied(String start, World world) {
+        return network.reachesNode(start, world, Scope.CONDUCTING, this::isSupply);
+    }
+
     boolean isBetweenIslands(World world) {
-        return terminals.stream().allMatch(node -> isEnergized(node, world))
+        return terminals.stream().allMatch(node -> isSupplied(node, world))
                 && !network.reachesNode(terminals.getFirst(), world, Scope.SYNCHRONOUS, terminals.getLast()::equals);
     }
 
@@ -98,8 +104,41 @@ final class Transition {
                 ends.getFirst(), world.withPosition(disconnector, false), Scope.SWITCHES_ONLY, ends.getLast()::equals);
     }
 
-    /** Returns whether {@code node} has a modeled source, or a live sensor that no modeled source reaches. */
+    /** Returns whether {@code node} has a grid-forming or running source, or a live sensor that no such source reaches. */
     boolean isSource(String node) {
+        return network.sourceNodes.contains(node) || isRunning(node)
+                || (isSupply(node) && !network.reachesNode(node, before, Scope.CONDUCTING, this::isRunning));
+    }
+
+    private boolean isRunning(String node) {
+        return network.followingNodes.contains(node) && before.isActive(OracleNetwork.getRunPoint(node));
+    }
+
+    private boolean joinsUnprovenIsland(String near, String far) {
+        if (!reachesAny(far, before, network.followingNodes) || reachesAny(far, before, network.sourceNodes)) {
+            return false;
+        }
+        List<String> island = network.listNodes(far, before, Scope.CONDUCTING);
+        return !island.contains(near)
+                && island.stream().anyMatch(node -> network.followingNodes.contains(node) && !isObserved(node))
+                && island.stream().anyMatch(node -> network.loadNodes.contains(node) || touchesRecentOpening(node))
+                && isEnergized(near, before);
+    }
+
+    private boolean isObserved(String node) {
+        World settled = device -> state.getReading(device) != OracleReading.INACTIVE && !state.recentlyMovedSwitches.contains(device) && before.isActive(device);
+        return network.reachesNode(node, settled, Scope.CONDUCTING, other -> !network.getSensors(other).isEmpty());
+    }
+
+    private boolean touchesRecentOpening(String node) {
+        return network.getEdges(node).stream()
+                .map(Edge::device)
+                .anyMatch(device -> device != null && !before.isActive(device)
+                        && (state.getReading(device) != OracleReading.INACTIVE || state.recentlyMovedSwitches.contains(device)));
+    }
+
+    /** Returns whether {@code node} has a grid-forming source, or a live sensor that no grid-forming source reaches. */
+    private boolean isSupply(String node) {
         return network.sourceNodes.contains(node)
                 || (hasLiveSensor(node) && !reachesAny(node, before, network.sourceNodes));
     }
@@ -136,18 +175,22 @@ final class Transition {
         return reachesAny(node, before, sources);
     }
 
-    /** Returns whether {@code start} reaches a source that a switch can separate from every held node. */
     private boolean reachesSupply(String start, World world) {
+        return reachesUnheld(start, world, network.sourceNodes);
+    }
+
+    /** Returns whether {@code start} reaches one of {@code sourceNodes} that a switch can separate from every held node. */
+    private boolean reachesUnheld(String start, World world, Set<String> sourceNodes) {
         return network.reachesNode(
                 start,
                 world,
                 Scope.CONDUCTING,
-                node -> network.sourceNodes.contains(node) && !reachesAny(node, World.ALL_OPEN, state.heldNodes));
+                node -> sourceNodes.contains(node) && !reachesAny(node, World.ALL_OPEN, state.heldNodes));
     }
 
     private boolean isIsolated(String node) {
         World world = network.closeBreakers(before);
-        return !reachesSupply(node, world) && !reachesSeparableLoad(node, world);
+        return !reachesSupply(node, world) && !reachesUnheld(node, world, network.followingNodes) && !reachesSeparableLoad(node, world);
     }
 
     private Set<String> listEarths(String start, World world) {
@@ -171,7 +214,7 @@ final class Transition {
     }
 
     private boolean reachesInfeed(String start, World world) {
-        return reachesAny(start, world, network.loadNodes) || isEnergized(start, world);
+        return reachesAny(start, world, network.loadNodes) || reachesAny(start, world, network.followingNodes) || isEnergized(start, world);
     }
 
     private boolean reachesEarth(String start, World world, Scope scope, boolean mustReadClosed) {
@@ -200,7 +243,7 @@ final class Transition {
                         && state.permits.stream()
                                 .noneMatch(other -> other.command().device().equals(point)))
                 || world.isActive(point);
-        boolean isEvidentlyLive = isEnergized(far, world)
+        boolean isEvidentlyLive = isSupplied(far, world)
                 && reachesAny(far, possible.withPosition(command.device(), false), network.sourceNodes)
                 && (network.reachesNode(far, world, Scope.CONDUCTING, this::hasLiveSensor)
                         || !reachesEarth(far, world, Scope.CONDUCTING, true));

@@ -48,6 +48,9 @@ public enum ReasonCode {
     /** A close may energize a circuit with a withdrawn release. The decider checks it, since it has no formula. */
     @SinceLevel(5)
     WITHDRAWN_CIRCUIT(RuleMode.OVERRIDABLE, false),
+    /** A close may join an island that a grid-following source keeps alive, and that no sensor observes. */
+    @SinceLevel(5)
+    UNPROVEN_ISLAND(RuleMode.OVERRIDABLE),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
     UNRECOGNIZED;

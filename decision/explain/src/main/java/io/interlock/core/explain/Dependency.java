@@ -52,4 +52,15 @@ record Dependency(
         points.removeIf(point -> !dependsOnUnknown && (facts.getStatus(point) & Status.PERMITS) == 0);
         return new Dependency(Certainty.POSSIBLE, dependsOnUnknown, points, activePoints, false);
     }
+
+    /** Returns the dependency of a violation that also needs the uncertain {@code devices} to be open. */
+    Dependency addOpenings(IntList devices, Facts facts) {
+        if (devices.isEmpty()) {
+            return this;
+        }
+        IntList allPoints = new IntArrayList(points);
+        allPoints.addAll(devices);
+        boolean isUnknown = devices.intStream().anyMatch(device -> facts.hasAnyFlag(device, Status.UNKNOWN));
+        return new Dependency(Certainty.POSSIBLE, dependsOnUnknown || isUnknown, allPoints, activePoints, isUndecided);
+    }
 }

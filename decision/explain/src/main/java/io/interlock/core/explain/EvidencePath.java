@@ -1,5 +1,7 @@
 package io.interlock.core.explain;
 
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.prover.search.Solution;
 import io.interlock.core.api.Reason.ElementType;
 import io.interlock.core.api.Reason.PathElement;
 import io.interlock.core.api.Reference;
@@ -99,6 +101,17 @@ final class EvidencePath {
         return traceToFeature(getFrame(view), IntSet.of(), featureSets);
     }
 
+    /** Traces the path to a grid-following source that no sensor observes in {@code witness}, a violation of UNPROVEN_ISLAND. */
+    Evidence traceToUnobservedSource(Solution.Witness witness) {
+        List<Atom> paths = witness.literals().stream()
+                .filter(literal -> literal.isPositive() && literal.atom().features() == Feature.FOLLOWING_SOURCE)
+                .map(Formula.Literal::atom)
+                .toList();
+        // The last path starts in the unobserved part of the island.
+        int node = state.getWorkspace().pathFinder().findPath(worlds, paths.getLast(), bound, Long.MAX_VALUE).endNode();
+        return endAtFeature(traceToNodes(View.CONDUCTING, IntList.of(node)), paths.getLast().frame(), node, Feature.FOLLOWING_SOURCE);
+    }
+
     private PathFinder.@Nullable Result findShortPath(List<Atom> atoms) {
         PathFinder.Result shortest = null;
         for (long stepLimit = FIRST_STEP_LIMIT; shortest == null && !atoms.isEmpty(); stepLimit *= 8) {
@@ -118,14 +131,18 @@ final class EvidencePath {
     }
 
     private Evidence endAtFeature(Evidence evidence, Frame frame, int node, int features) {
-        if (worlds.hasFeature(frame, node, features & Feature.SOURCE, bound)) {
-            int source = model.getNodeSources(node).getInt(0);
+        if (worlds.hasFeature(frame, node, features & (Feature.SOURCE | Feature.FOLLOWING_SOURCE), bound)) {
+            boolean isFollowing = !worlds.hasFeature(frame, node, features & Feature.SOURCE, bound);
+            int source = model.getNodeSources(node).intStream()
+                    .filter(index -> model.getDefinition().sources().get(index).gridFollowing() == isFollowing)
+                    .findFirst()
+                    .orElseThrow();
             return endAtNode(
                     evidence,
                     node,
                     ElementType.SOURCE,
                     model.getSources().getId(source),
-                    "source " + model.getSources().getName(source));
+                    (isFollowing ? "grid-following source " : "source ") + model.getSources().getName(source));
         }
         if (worlds.hasFeature(frame, node, features & Feature.LOAD, bound)) {
             return endAtLoad(evidence, node, model.getNodeLoads(node).getInt(0));

@@ -1,5 +1,7 @@
 package io.interlock.core.explain;
 
+import io.interlock.core.kernel.logic.SingleNodeGraph;
+import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static java.util.Objects.requireNonNull;
 
@@ -82,7 +84,8 @@ final class ReasonFactory {
             }
             switch (claim.rule()) {
                 case UNDEFINED_AREA -> reasons.add(explainUndefinedArea(claim, mode));
-                case TAGGED -> reasons.addAll(0, explainHolds(claim));
+                case UNPROVEN_ISLAND -> reasons.add(explainUnprovenIsland(claim, mode));
+ case TAGGED -> reasons.addAll(0, explainHolds(claim));
                 case BYPASS_REMOVAL, DISCONNECTOR_IN_TRAVEL -> reasons.addAll(explainDisconnectors(claim, mode));
                 default -> reasons.add(explainViolation(claim, mode));
             }
@@ -127,6 +130,41 @@ final class ReasonFactory {
                 Rules.getRule(rule).namesLoads()
                         ? describeLoads(claim, path)
                         : ViolationDetail.describeHazard(rule, state, movement, path, texts));
+    }
+
+    /**
+     * The rule's formula may open an uncertain switch itself. So the world is that of the narrowest variant that has one, and such a
+     * switch is among the points that decide the violation.
+     */
+    private Reason explainUnprovenIsland(Claim claim, RuleMode mode) {
+        RuleScope scope = RuleScope.of(model);
+        Dependency dependency = analyzeDependency(claim, new Solution.Undecided());
+        Evidence evidence = Evidence.NONE;
+        for (Formula formula : List.of(
+                UnprovenIslandRule.defineEvidentViolation(movement, scope),
+                Rules.getRule(claim.rule()).defineKnownViolation(movement, scope),
+                claim.formula())) {
+            Solution solution = formula.equals(claim.formula()) ? search.getSolution(claim) : search.solveFormula(formula, claim.facts());
+            if (search.preferIndependentWitness(formula, claim.facts(), solution) instanceof Solution.Witness witness) {
+                Dependency found = Dependency.analyzeViolation(formula, witness, claim.facts(), search, false).addOpenings(listOpenedSwitches(witness), claim.facts());
+                if (dependency.isUndecided() || !found.dependsOnUnknown()) {
+                    dependency = found;
+                    evidence = new EvidencePath(state, movement, found).traceToUnobservedSource(witness);
+                }
+            }
+            if (!dependency.dependsOnUnknown()) {
+                break;
+            }
+        }
+        return writer.createReason(claim.rule(), mode, dependency, new ViolationDetail(MessageTemplate.UNPROVEN_ISLAND, evidence));
+    }
+
+    /** Lists the switches besides the commanded one that the frames of {@code witness} fix. */
+    private IntList listOpenedSwitches(Solution.Witness witness) {
+        return IntArrayList.toList(witness.literals().stream()
+                .mapToInt(literal -> requireNonNull(literal.atom().frame().positions()).device())
+                .filter(device -> device != movement.device())
+                .distinct());
     }
 
     /** Waives the loads of one violating world after another, until the rule holds. */

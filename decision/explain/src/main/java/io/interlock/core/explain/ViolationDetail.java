@@ -61,6 +61,7 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
     static ViolationDetail describeHazard(
             ReasonCode rule, TopologyState state, SwitchMovement movement, EvidencePath path, ReasonTexts texts) {
         GridModel model = state.getModel();
+ int following = RuleScope.of(model).selectFollowingFeatures(Feature.FOLLOWING_SOURCE);
         if (rule == ReasonCode.EARTH_NOT_ISOLATED && movement.isConnecting()) {
             return new ViolationDetail(
                     MessageTemplate.ISOLATION_REMOVED, path.traceToFeature(View.ISOLATION, Feature.EARTH));
@@ -73,7 +74,7 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
                         template,
                         MessageTemplate.STILL_ENERGIZED,
                         path.getFrame(View.CONDUCTING),
-                        frame -> path.traceToFeature(frame, IntSet.of(), Feature.SOURCE, Feature.VOLTAGE),
+                        frame -> path.traceToFeature(frame, IntSet.of(), Feature.SOURCE, Feature.VOLTAGE | following),
                         device -> model.getSwitchKind(device).isLoadBreaking(),
                         texts);
             case EARTH_NOT_ISOLATED ->
@@ -84,16 +85,14 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
                         frame -> path.traceToFeature(
                                 frame,
                                 RuleScope.of(model).findBoundaryLoadNodes(movement.node1()),
-                                Feature.SOURCE | Feature.LOAD,
-                                Feature.VOLTAGE),
+                                Feature.SOURCE | Feature.LOAD | following, Feature.VOLTAGE | following),
                         device -> model.getSwitchKind(device) != SwitchKind.BREAKER,
                         texts);
             case DISCONNECTOR_UNDER_LOAD ->
-                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.INFEED))
+                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.INFEED | following))
                         .withSeriesBreaker(model, movement, texts);
             case DISCONNECTOR_CHARGING ->
-                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE))
-                        .withSeriesBreaker(model, movement, texts);
+                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE | following)).withSeriesBreaker(model, movement, texts);
             case ENERGIZE_EARTHED -> new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.EARTH));
             case EARTH_SPREAD ->
                 new ViolationDetail(template, path.traceToFeature(View.WITHOUT_TRANSFORMERS, Feature.EARTH));

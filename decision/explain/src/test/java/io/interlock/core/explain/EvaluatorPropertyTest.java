@@ -265,13 +265,16 @@ class EvaluatorPropertyTest {
     @Test
     void reportsCertaintyDependencyAndLoadsOfTheOracle() {
         LongAdder understatementCount = new LongAdder();
+ LongAdder followingCount = new LongAdder();
         forEachCase(
                 SEED_COUNT / 5,
                 testCase -> testCase.verdict()
                         .reasons()
-                        .forEach(reason -> checkReason(testCase, reason, understatementCount)));
+                        .forEach(reason -> checkReason(testCase, reason, testCase.getModel().hasFollowingSources() ? followingCount : understatementCount)));
         // A reason may say POSSIBLE where CERTAIN is costly to prove.
         assertThat(understatementCount.sum()).isLessThanOrEqualTo(SEED_COUNT / 3_000);
+        // It does if a rule is violated in one way while a grid-following source runs, and in another while it stands still.
+        assertThat(followingCount.sum()).isLessThanOrEqualTo(SEED_COUNT / 150);
     }
 
     /** A violation may depend on an unknown reading for some positions of the permitted devices, and not for others. */
@@ -428,6 +431,7 @@ class EvaluatorPropertyTest {
             original.getOutstanding(point).forEach(rebuilt::putOutstanding);
             rebuilt.setReading(point, original.getReading(point));
             rebuilt.setReclosing(point, original.isReclosing(point));
+ rebuilt.setRecentlyMoved(point, original.hasQualifier(point));
         }
         original.getRetainedReadings().listEntries(0).forEach(rebuilt.getRetainedReadings()::addEntry);
         original.getRecentTrips().listTrips().forEach(rebuilt.getRecentTrips()::addTrip);

@@ -271,7 +271,8 @@ class ConflictCheckTest {
         RuleCheck rules = new RuleCheck(movement, new Facts(state), checker);
         List<Claim> conflicts = new ConflictCheck(rules, new RecloseCheck(rules), index).findConflicts();
         for (int device : state.listOutstandingDevices()) {
-            for (Obligation obligation : index.listObligations(device, ExposureTable.getGroups(movement))) {
+            ExposureTable table = ExposureTable.of(state.getModel(), movement.isClose());
+ for (Obligation obligation : index.listObligations(device, table, table.getGroups(movement))) {
                 Claim unmoved =
                         obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(new Facts(state)));
                 if (obligation.category().getCondition(movement.isClose(), movement.isOpening()) == Condition.ALWAYS

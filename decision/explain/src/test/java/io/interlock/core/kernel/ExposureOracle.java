@@ -55,7 +55,10 @@ final class ExposureOracle {
                     && (exposure.supplied() & Feature.EARTH) != 0
                     && isNearSide(world, open, exposure, side1);
         }
-        if (side1.contains(command.node2())
+        if (exposure.extent() == Exposure.Extent.ADJACENT) {
+ return isNearSide(world, open, exposure, side1) || isNearSide(world, open, exposure, listComponent(world, open, command.node2()));
+}
+if (side1.contains(command.node2())
                 || !listComponent(world, open.withPosition(command.device(), true), command.node1())
                         .contains(command.node2())) {
             return false;
@@ -106,7 +109,7 @@ final class ExposureOracle {
         Frame bay = after.withView(View.WITHOUT_BREAKERS).withPosition(command.device(), true);
         return hasTerminal(side)
                 || switch (extent) {
-                    case TERMINAL, CERTAINLY_LACKING, BOTH_LACKING, BOTH_SIDES -> false;
+                    case TERMINAL, CERTAINLY_LACKING, BOTH_LACKING, BOTH_SIDES, ADJACENT -> false;
                     case TRAVELING ->
                         streamDisconnectorTerminals(side, Status.IN_TRAVEL)
                                 .mapToObj(node -> listComponent(world, after, node))
@@ -137,7 +140,7 @@ final class ExposureOracle {
         WorldSet world = new WorldSet(facts);
         return IntStream.of(model.getNode1(disconnector), model.getNode2(disconnector))
                 .mapToObj(node -> listComponent(world, widest, node))
-                .allMatch(nodes -> nodes.size() > 1 || hasFeature(world, widest, nodes, Feature.INFEED));
+                .allMatch(nodes -> nodes.size() > 1 || hasFeature(world, widest, nodes, Feature.INFEED | Feature.FOLLOWING_SOURCE));
     }
 
     private boolean hasTerminal(IntList nodes) {

@@ -62,14 +62,11 @@ class ExposureRowsTest {
                 .flatMap(Set::stream)
                 .distinct()
                 .toList();
-        long groups = Arrays.stream(Category.Condition.values())
-                .mapToLong(ExposureTable::getGroups)
-                .reduce(0, (one, other) -> one | other);
-
-        assertThat(soleExposures)
-                .hasSameElementsAs(streamGroups(groups)
-                        .mapToObj(ExposureTable::getExposure)
-                        .toList());
+        GridModel model = createEarthedPair(true).scenario().getModel();
+        assertThat(soleExposures).hasSameElementsAs(Stream.of(ExposureTable.of(model, true), ExposureTable.of(model, false))
+                .flatMap(table -> Arrays.stream(Category.Condition.values())
+                        .flatMap(condition -> streamGroups(table, table.getGroups(condition)).mapToObj(table::getExposure)))
+                .toList());
     }
 
     @Test
@@ -213,10 +210,10 @@ class ExposureRowsTest {
                     scenario.getState().getOutstanding(permitted.device()).getFirst(), permitted, category, 0);
             ExposureOracle oracle = createOracle();
             long[] groups =
-                    streamGroups(ExposureTable.getGroups(getMovement(command))).toArray();
+                    streamGroups(getTable(), getTable().getGroups(getMovement(command))).toArray();
             int exposedCount = 0;
             for (long group : groups) {
-                Exposure exposure = ExposureTable.getExposure(group);
+                Exposure exposure = getTable().getExposure(group);
                 if (oracle.isExposed(exposure)) {
                     exposedCount++;
                     IntList devices = new IntArrayList();
@@ -238,7 +235,7 @@ class ExposureRowsTest {
             Gain gain = new Gain(getMovement(command));
             List<Obligation> obligations = new PermitIndex(
                             scenario.getState(), RuleModes.DEFAULTS, new SweepingSupportCache(scenario.getState()))
-                    .listObligations(getMovement(permit).device(), ExposureTable.getGroups(gain.movement()));
+                    .listObligations(getMovement(permit).device(), getTable(), getTable().getGroups(gain.movement()));
             obligations.removeIf(obligation -> {
                 Claim claim = obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(getFacts()));
                 return search.solveFormula(gain.deriveFormula(claim.formula()), claim.facts())
@@ -268,7 +265,11 @@ class ExposureRowsTest {
             return new ProofSearch(scenario.getState().getWorkspace(), 100_000);
         }
 
-        private Facts getFacts() {
+        private ExposureTable getTable() {
+ return ExposureTable.of(scenario.getModel(), command.isClose());
+}
+
+private Facts getFacts() {
             return new Facts(scenario.getState());
         }
 
@@ -278,10 +279,10 @@ class ExposureRowsTest {
     }
 
     /** Returns a mask with one bit for each of {@code groups} that has an exposure. */
-    private static LongStream streamGroups(long groups) {
+    private static LongStream streamGroups(ExposureTable table, long groups) {
         return LongStream.iterate(groups, mask -> mask != 0, mask -> mask & (mask - 1))
                 .map(Long::lowestOneBit)
-                .filter(group -> ExposureTable.getExposure(group) != null);
+                .filter(group -> table.getExposure(group) != null);
     }
 
     /**

@@ -466,7 +466,7 @@ class KernelComponentTest {
 
     private List<Obligation> listObligations(Command command) {
         SwitchMovement movement = SwitchMovement.of(model, command);
-        return ExposureTable.listRows(command, Phase.DISPATCHED, model).stream()
+        return ExposureTable.of(model, false).listRows(command, Phase.DISPATCHED, model).stream()
                 .map(row -> new Obligation(createPermit(command), movement, row.category(), row.groupMask()))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
@@ -57,6 +58,7 @@ final class ConflictCheck {
     private final SwitchMovement movement;
     private final ClaimChecker checker;
     private final PermitIndex index;
+ private final ExposureTable table;
 
     private final RecloseCheck reclose;
     private final ExposedRegions regions;
@@ -73,6 +75,7 @@ final class ConflictCheck {
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
+ table = ExposureTable.of(rules.facts().getModel(), movement.isClose());
         regions = new ExposedRegions(movement, rules.facts(), checker);
     }
 
@@ -108,9 +111,9 @@ final class ConflictCheck {
                 .thenComparing(obligation -> obligation.permit().permitId())
                 .thenComparingInt(obligation -> obligation.category().getNumber()));
         // A support may rely on the absence of all portable earths, which no view of one node contradicts.
-        long indexedGroups = movement.device() == IdIndex.ABSENT ? 0 : ExposureTable.INDEXED_GROUPS;
+        long indexedGroups = movement.device() == IdIndex.ABSENT ? 0 : table.indexedGroups;
         IntList watchers = index.getWatchers(movement.device());
-        long groups = ExposureTable.getGroups(movement);
+        long groups = table.getGroups(movement);
         long exposedGroups = ~indexedGroups;
         for (int number = 0; number < watchers.size(); number++) {
             exposedGroups |= addUnsupported(watchers.getInt(number), groups & indexedGroups, new HashMap<>());
@@ -121,7 +124,7 @@ final class ConflictCheck {
         }
         for (groups &= exposedGroups; groups != 0; groups &= groups - 1) {
             long group = Long.lowestOneBit(groups);
-            Exposure exposure = ExposureTable.getExposure(group);
+            Exposure exposure = table.getExposure(group);
             IntCollection devices = new IntArrayList();
             if (exposure != null && regions.addLocalDevices(exposure, devices)) {
                 boundedGroups |= group;
@@ -136,7 +139,7 @@ final class ConflictCheck {
                 devices = regions.findDevices(exposure);
             }
             addGroup(devices, group, groupsByDevice);
-            if ((group & boundedGroups & ExposureTable.TRIP_GROUPS) != 0) {
+            if ((group & boundedGroups & table.tripGroups) != 0) {
                 addGroup(reclose.listDevices(requireNonNull(exposure)), group, groupsByDevice);
             }
         }
@@ -169,7 +172,7 @@ final class ConflictCheck {
             return 0;
         }
         long groups = 0;
-        for (Obligation obligation : index.listObligations(device, groupMask)) {
+        for (Obligation obligation : index.listObligations(device, table, groupMask)) {
             checker.traversal().getMeter().addSteps(1);
             if (movement.device() == IdIndex.ABSENT
                     || index.findSupport(obligation, addPermit(obligation.selectReadings(rules.facts()))) == null) {
@@ -182,7 +185,7 @@ final class ConflictCheck {
 
     private boolean mayCount(long group) {
         return Arrays.stream(Condition.values())
-                .anyMatch(condition -> (ExposureTable.getGroups(condition) & group) != 0 && counts(condition));
+                .anyMatch(condition -> (table.getGroups(condition) & group) != 0 && counts(condition));
     }
 
     private long getWaitRank(Obligation obligation) {
@@ -212,8 +215,9 @@ final class ConflictCheck {
         Formula mayRemoveBypass = allOf(
                 switchyard.withMode(Mode.POSSIBLE).connects(movement.node1(), movement.node2()),
                 not(switchyard.withMode(Mode.CERTAIN).connects(movement.node1(), movement.node2())));
-        Formula leavesSensor = movement.matchEitherSide((near, far) ->
-                allOf(not(after.reaches(near, SOURCE)), after.reaches(near, LIVE_SENSOR), after.reaches(far, SOURCE)));
+        int source = RuleScope.of(rules.facts().getModel()).addFollowingSources(SOURCE);
+ Formula leavesSensor = movement.matchEitherSide((near, far) ->
+                allOf(not(after.reaches(near, source)), after.reaches(near, LIVE_SENSOR), after.reaches(far, source)));
         return checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), reclose.getWidestFacts());
     }
 
@@ -239,13 +243,15 @@ final class ConflictCheck {
             Claim failsAlready = unmoved.withFormula(Kind.ALREADY_VIOLATED, not(unmoved.formula()));
             return checker.isProven(passes) || checker.isProven(failsAlready) ? null : passes;
         }
-        Claim claim = unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
+        Claim claim = unmoved.rule() == ReasonCode.UNPROVEN_ISLAND
+                ? new Claim(Kind.NO_CONFLICT, unmoved.rule(), obligation.permit(), moved, UnprovenIslandRule.defineConflict(obligation.movement(), movement, RuleScope.of(view.getModel())))
+                : unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
         boolean isSafe = claim.formula().isConstant(false)
                 || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || ((groups & boundedGroups) == 0
                         && shortProofCount++ < MAX_SHORT_PROOF_COUNT
-                        && checker.isLemmaProven(claim.formula(), view))
+                        && checker.isLemmaProven(claim.formula(), claim.facts()))
                 || ((groups & boundedGroups) == 0
                         && regions.excludesDevice(obligation.movement().device(), groups)
                         && (view.tripVersion() == Facts.NO_TRIPS

@@ -41,6 +41,7 @@ final class ExposedRegions {
     private static final int RADIAL_LIMIT_DIVISOR = 4;
 
     private final SwitchMovement movement;
+ private final ExposureTable table;
     private final Facts facts;
     private final WorldSet worlds;
     private final ClaimChecker checker;
@@ -73,8 +74,9 @@ final class ExposedRegions {
         this.movement = movement;
         this.facts = facts;
         this.checker = checker;
-        worlds = new WorldSet(facts);
-        open = Frame.CONDUCTING.withPosition(movement.device(), false);
+        table = ExposureTable.of(facts.getModel(), movement.isClose());
+ worlds = new WorldSet(facts);
+ open = Frame.CONDUCTING.withPosition(movement.device(), false);
         coarseRegions = new CoarseRegions(movement, worlds, checker.traversal());
         longLimit = checker.traversal().getGraphs().getNodeStepLimit();
         // A small network needs no lemma, but only there can a test compare it with an exhaustive oracle.
@@ -104,6 +106,9 @@ final class ExposedRegions {
                     || (exposure.supplied() & EARTH) == 0
                     || addSide(exposure, movement.node1(), IdIndex.ABSENT, isUnlimited, points);
         }
+        if (exposure.extent() == Extent.ADJACENT) {
+            return addReachedPoints(open, movement.getTerminals(), new Barrier(exposure.lacking()), isUnlimited, points);
+        }
         // A bypass and two energized sides are the same with the terminals exchanged.
         boolean isSymmetric = exposure.spansBothSides() && exposure.lacking() == NONE;
         return !movement.changesView(exposure.view())
@@ -115,7 +120,7 @@ final class ExposedRegions {
     /** Returns true only if {@code device} is exposed in none of {@code groups}. */
     boolean excludesDevice(int device, long groups) {
         for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
-            Exposure exposure = ExposureTable.getExposure(remaining);
+            Exposure exposure = table.getExposure(remaining);
             if (exposure == null || findDevices(exposure).contains(device)) {
                 return false;
             }
@@ -130,7 +135,7 @@ final class ExposedRegions {
     boolean excludesPermit(Obligation obligation, long groups, int stepLimit) {
         Exposure previous = null;
         for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
-            Exposure exposure = ExposureTable.getExposure(remaining);
+            Exposure exposure = table.getExposure(remaining);
             if (exposure == null || exposure.lacking() == NONE || exposure.extent().disconnectorFeature != NONE) {
                 return false;
             }
@@ -173,10 +178,15 @@ final class ExposedRegions {
         }
         Frame frame = extent == Extent.BAY ? coarseRegions.getBayFrame() : movement.getFrameAfter();
         Barrier barrier = extent == Extent.BAY ? Barrier.NONE : new Barrier(SOURCE);
-        if (addRegion(searchRegion(frame, ends, barrier, longLimit), points)) {
+        return addReachedPoints(frame, ends, barrier, isUnlimited, points);
+    }
+
+    /** Adds the points that {@code starts} reach without {@code barrier}, or returns false. */
+    private boolean addReachedPoints(Frame frame, IntList starts, Barrier barrier, boolean isUnlimited, IntCollection points) {
+        if (addRegion(searchRegion(frame, starts, barrier, longLimit), points)) {
             return true;
         } else if (isUnlimited) {
-            points.addAll(coarseRegions.searchRegion(frame, ends, barrier).points());
+            points.addAll(coarseRegions.searchRegion(frame, starts, barrier).points());
         }
         return isUnlimited;
     }

@@ -1,5 +1,9 @@
 package io.interlock.core.kernel;
 
+import static io.interlock.core.kernel.network.Feature.POSSIBLE_OPENING;
+import static io.interlock.core.kernel.network.Feature.RECENT_OPENING;
+import static io.interlock.core.kernel.network.Feature.UNHELD_FOLLOWING_SOURCE;
+import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.logic.View.CONDUCTING;
@@ -51,6 +55,8 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         BOTH_LACKING(NONE),
         /** Each side has a terminal of the permit. If no features are lacking, each also has a supplied one. */
         BOTH_SIDES(NONE),
+        /** It has a terminal of the permit. Nothing is known about the other side, which may even be the same. */
+        ADJACENT(NONE),
         /** It has a terminal of the permit, or else a traveling disconnector whose side without a source has one. */
         TRAVELING(TRAVELING_DISCONNECTOR),
         /** It has a terminal of the permit, or else an unknown disconnector that reaches one without passing a breaker. */
@@ -65,6 +71,16 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
 
     private Exposure(View view, int lacking, int supplied) {
         this(view, lacking, supplied, Extent.TERMINAL);
+    }
+
+    /**
+     * Returns this exposure for a model with grid-following sources. In each world, one is either a source or counts like a load. So
+     * a side that must have a source may have one instead, and a side that lacks both sources and loads lacks it too.
+     */
+    Exposure addFollowingSources() {
+        int furtherLacking = ((lacking & LOAD) == 0 ? NONE : FOLLOWING_SOURCE) | (isZone() ? UNHELD_FOLLOWING_SOURCE : NONE);
+        boolean maySupply = (supplied & SOURCE) != 0 && view != SYNCHRONOUS;
+        return new Exposure(view, lacking | furtherLacking, supplied | (maySupply ? FOLLOWING_SOURCE : NONE), extent);
     }
 
     /** Returns whether each side has a terminal of the permit or of the bypassed disconnector. */
@@ -103,6 +119,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
             // A side without a source has no edge to an external network.
             case EARTH_ENERGIZED, UNSYNCHRONIZED_PARALLEL -> List.of(voltage);
             case VOLTAGE_PRESENT -> List.of(new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
+            case UNPROVEN_ISLAND -> List.of(voltage, new Exposure(CONDUCTING, SOURCE, FOLLOWING_SOURCE | LOAD | RECENT_OPENING | POSSIBLE_OPENING, Extent.BOTH_LACKING));
             case ENERGIZE_EARTHED -> List.of(voltage, earth, island, new Exposure(WITHOUT_BREAKERS, NONE, EARTH));
             case EARTH_NOT_ISOLATED ->
                 category.kind() == SwitchKind.EARTHING_SWITCH
@@ -148,6 +165,8 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         Exposure zone = new Exposure(ISOLATION, UNHELD_SOURCE | UNHELD_LOAD, SOURCE | LOAD);
         return switch (category.rule()) {
             case EARTH_BOUNDARY_LOAD, EARTH_ENERGIZED, VOLTAGE_PRESENT -> List.of();
+            // The device is a recent opening of the island, even if a loop keeps its terminals connected.
+            case UNPROVEN_ISLAND -> List.of(new Exposure(CONDUCTING, SOURCE, FOLLOWING_SOURCE, Extent.ADJACENT));
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                 category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);

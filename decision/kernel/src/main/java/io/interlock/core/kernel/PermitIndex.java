@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the permits that a command may endanger where it has no bounded region. Each obligation in the {@link
- * ExposureTable#INDEXED_GROUPS} is either <em>watched</em>, under the blocks of a support that agrees with its readings, so
+ * ExposureTable#indexedGroups} is either <em>watched</em>, under the blocks of a support that agrees with its readings, so
  * that only a device in those blocks can endanger it; or its device is listed as unproven for its groups.
  *
  * <p>It is a cache: it follows the change log of the state when it is used, and no replica stores it.
@@ -42,6 +42,10 @@ final class PermitIndex {
     private final SupportCache cache;
     private final NetworkState state;
     private final Facts current;
+
+/** The table that has all indexed groups. */
+ private final ExposureTable table;
+
     private final Int2ObjectMap<IntList> blocksByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<IntList> devicesByBlock = new Int2ObjectOpenHashMap<>();
     private final Int2LongMap unprovenGroupsByDevice = new Int2LongLinkedOpenHashMap();
@@ -61,6 +65,7 @@ final class PermitIndex {
         this.modes = modes;
         this.cache = cache;
         current = new Facts(state);
+ table = ExposureTable.of(state.getModel(), false);
     }
 
     /** Applies all changes of the state before anything that may throw, renews a few proofs, and returns whether more await that. */
@@ -92,7 +97,7 @@ final class PermitIndex {
         checker.traversal().getMeter().addSteps((long) STEPS_PER_DEVICE * devices.size());
         for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
             int device = renewalQueue.removeFirstInt();
-            for (Obligation obligation : listObligations(device, unprovenGroupsByDevice.get(device))) {
+            for (Obligation obligation : listObligations(device, table, unprovenGroupsByDevice.get(device))) {
                 Facts facts = obligation.selectReadings(current);
                 // Another thread may have found a support. Few permits in a silent station have one.
                 if (findSupport(obligation, facts) == null && !Status.isSilent(facts.getStatus(device))) {
@@ -127,18 +132,18 @@ final class PermitIndex {
         return null;
     }
 
-    /** Lists the obligations of the permits of {@code device} that are in one of the groups of {@code groupMask}. */
-    List<Obligation> listObligations(int device, long groupMask) {
+    /** Lists the obligations of the permits of {@code device} that are in one of the groups {@code groupMask} of {@code rowTable}. */
+ List<Obligation> listObligations(int device, ExposureTable rowTable, long groupMask) {
         List<Obligation> obligations = new ArrayList<>();
         for (OutstandingCommand permit : state.getOutstanding(device)) {
             SwitchMovement movement = SwitchMovement.of(state.getModel(), permit.command());
-            int type = (movement.kind().ordinal() << 8)
+            int type = (rowTable.isForCloses ? 1 << 16 : 0) | (movement.kind().ordinal() << 8)
                     | (permit.phase().ordinal() << 3)
                     | (movement.isSupervised() ? 4 : 0)
                     | (permit.command().synchronize() ? 2 : 0)
                     | (movement.isClose() ? 1 : 0);
             for (ExposureTable.Row row : rowsByPermitType.computeIfAbsent(
-                    type, unused -> ExposureTable.listRows(permit.command(), permit.phase(), state.getModel()))) {
+                    type, unused -> rowTable.listRows(permit.command(), permit.phase(), state.getModel()))) {
                 if ((row.groupMask() & groupMask) != 0) {
                     obligations.add(new Obligation(permit, movement, row.category(), row.groupMask()));
                 }
@@ -163,14 +168,14 @@ final class PermitIndex {
         IntList blocks = new IntArrayList();
         long unprovenGroups = 0;
         devicesBeforeFirstTrip.remove(device);
-        for (Obligation obligation : listObligations(device, ExposureTable.INDEXED_GROUPS)) {
+        for (Obligation obligation : listObligations(device, table, table.indexedGroups)) {
             Facts facts = obligation.selectReadings(current);
             if (obligation.category().countsTrips() && facts.tripVersion() == Facts.NO_TRIPS) {
                 devicesBeforeFirstTrip.add(device);
             }
             Support support = findSupport(obligation, facts);
             if (support == null) {
-                unprovenGroups |= obligation.groupMask() & ExposureTable.INDEXED_GROUPS;
+                unprovenGroups |= obligation.groupMask() & table.indexedGroups;
             } else {
                 support.addBlocksTo(blocks);
             }

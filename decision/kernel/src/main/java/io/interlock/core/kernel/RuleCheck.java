@@ -136,7 +136,7 @@ record RuleCheck(
     boolean isIndependentOfUnknowns(Claim violation) {
         Formula known = Rules.getRule(violation.rule()).defineKnownViolation(movement, RuleScope.of(facts.getModel()));
         return violation.rule().isOpeningRule()
-                || checker.isProven(violation.withFormula(Kind.INDEPENDENT_OF_UNKNOWNS, not(known)));
+                || checker.isProven(violation.withFormula(Kind.INDEPENDENT_OF_UNKNOWNS, Formula.negateExactly(known)));
     }
 
     /** Returns whether the movement is proven to pass {@code rule}, whatever its mode, with live sensors taken as unknown. */

@@ -49,12 +49,12 @@ public final class Adjacency {
         }
     }
 
-    /** Returns the number of edges from each node to a source, with all switches in their normal positions. */
+    /** Returns the number of edges from each node to a grid-forming source, with all switches in their normal positions. */
     private int[] computeSourceDistances(ModelDefinition definition, IdIndex nodes) {
         int[] sourceDistances = new int[nodes.size()];
         Arrays.fill(sourceDistances, Integer.MAX_VALUE);
         IntArrayList queue =
-                IntArrayList.toList(definition.sources().stream().mapToInt(source -> nodes.findIndex(source.node())));
+                IntArrayList.toList(definition.sources().stream().filter(source -> !source.gridFollowing()).mapToInt(source -> nodes.findIndex(source.node())));
         queue.forEach(node -> sourceDistances[node] = 0);
         for (int head = 0; head < queue.size(); head++) {
             int node = queue.getInt(head);

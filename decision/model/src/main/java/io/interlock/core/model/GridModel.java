@@ -1,5 +1,6 @@
 package io.interlock.core.model;
 
+import java.util.BitSet;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Switch;
@@ -42,6 +43,8 @@ public final class GridModel {
     private final IndexGroups nodeLoads;
     private final IndexGroups nodeCustomers;
     private final IndexGroups nodeSources;
+    private final BitSet formingSourceNodes = new BitSet();
+    private final BitSet followingSourceNodes = new BitSet();
 
     /** Validates and indexes {@code definition}. Throws InvalidInputException naming each bad element and the cause. */
     public static GridModel compile(ModelDefinition definition) {
@@ -89,6 +92,7 @@ public final class GridModel {
                 nodes.size(),
                 sources.size(),
                 source -> nodes.findIndex(definition.sources().get(source).node()));
+        definition.sources().forEach(source -> (source.gridFollowing() ? followingSourceNodes : formingSourceNodes).set(nodes.findIndex(source.node())));
     }
 
     private IdIndex indexPoints() {
@@ -250,8 +254,23 @@ public final class GridModel {
         return definition.voltageSensors().get(point - getSwitchCount()).computeNominalKv(getNode(getNode1(point)));
     }
 
+    /** Returns the sources at {@code node}, whether grid-forming or grid-following. */
     public IntList getNodeSources(int node) {
         return nodeSources.getMembers(node);
+    }
+
+    /** Returns whether {@code node} has a source that always counts as live. */
+    public boolean hasFormingSource(int node) {
+        return formingSourceNodes.get(node);
+    }
+
+    /** Returns whether {@code node} has a source that may run or not, and that supplies no load by itself. */
+    public boolean hasFollowingSource(int node) {
+        return followingSourceNodes.get(node);
+    }
+
+    public boolean hasFollowingSources() {
+        return !followingSourceNodes.isEmpty();
     }
 
     public int getSectionCount() {

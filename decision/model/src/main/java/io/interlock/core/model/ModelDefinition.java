@@ -100,12 +100,17 @@ public record ModelDefinition(
     /** A line or a transformer with two or more ends. */
     public record Branch(String id, @Nullable String name, List<String> nodes) {}
 
-    /** An infeed that always counts as live. Sources with the same {@code externalNetwork} are synchronous. */
-    public record Source(
-            String id,
-            @Nullable String name,
-            String node,
-            @Nullable String externalNetwork) {}
+    /**
+     * An infeed. Sources with the same {@code externalNetwork} are synchronous.
+     *
+     * @param gridFollowing whether it normally stops after losing the grid, like a wind or solar farm. Any other always counts as live
+     */
+    public record Source(String id, @Nullable String name, String node, @Nullable String externalNetwork,
+            @SinceLevel(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gridFollowing) {
+        public Source(String id, @Nullable String name, String node, @Nullable String externalNetwork) {
+            this(id, name, node, externalNetwork, false);
+        }
+    }
 
     /**
      * Equipment that draws current and can back-feed.

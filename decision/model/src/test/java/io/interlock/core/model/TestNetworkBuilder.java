@@ -89,6 +89,11 @@ public final class TestNetworkBuilder {
         return addNodes(node);
     }
 
+    public TestNetworkBuilder addFollowingSource(String id, String node) {
+        builder.addSource(new Source(id, null, node, null, true));
+        return addNodes(node);
+    }
+
     public TestNetworkBuilder addLoad(String id, String node) {
         return addLoad(id, node, false);
     }

@@ -25,6 +25,9 @@ public final class RandomScenario {
     public static final List<ReasonCode> RULES =
             ReasonCode.CHECKED_CODES.stream().filter(ReasonCode::isRule).toList();
 
+    /** From this seed on, a network has grid-following sources and recently moved switches. Every second seed also has a storm. */
+    public static final long FIRST_FOLLOWING_SEED = 1L << 41;
+
     /** From this seed on, breakers trip often and may reclose, and dispatched disconnectors report their travel. */
     public static final long FIRST_STORM_SEED = 1L << 40;
 
@@ -40,6 +43,7 @@ public final class RandomScenario {
     private final double unknownProbability;
     private final Scenario scenario;
     private final boolean isStorm;
+ private final boolean hasFollowingSources;
     private final Set<String> stormBreakers = new HashSet<>();
     private String silentPoint;
 
@@ -51,7 +55,8 @@ public final class RandomScenario {
     /** Creates a network {@code scale} times as large. It has as few unknown readings, so the oracle stays fast. */
     public RandomScenario(long seed, int scale) {
         random = new SplittableRandom(seed);
-        isStorm = seed >= FIRST_STORM_SEED;
+        isStorm = isStormSeed(seed);
+ hasFollowingSources = seed >= FIRST_FOLLOWING_SEED;
         nodeCount = scale * random.nextInt(4, 15);
         unknownProbability = random.nextDouble(0.35) / scale;
         int stationCount = random.nextInt(1, 6);
@@ -80,19 +85,25 @@ public final class RandomScenario {
         if (random.nextInt(8) == 0) {
             scenario.addPortableEarth(selectNode());
         }
+        List<ReasonCode> rules = RULES.stream().filter(rule -> hasFollowingSources || rule != ReasonCode.UNPROVEN_ISLAND).toList();
         if (random.nextInt(3) == 0) {
-            RULES.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
+            rules.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
         } else if (random.nextInt(3) == 0) {
             // With a single rule, no other rule can mask a missed conflict.
             RULES.forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
-            scenario.setMode(selectElement(RULES), RuleMode.LOCKED);
+            scenario.setMode(hasFollowingSources && random.nextInt(3) == 0 ? ReasonCode.UNPROVEN_ISLAND : selectElement(rules), RuleMode.LOCKED);
         }
     }
 
-    /** Returns the seeds below {@code count}, and a quarter as many from {@link #FIRST_STORM_SEED} on. */
+    /** Returns the seeds below {@code count}, and a quarter as many from {@link #FIRST_STORM_SEED} and from {@link #FIRST_FOLLOWING_SEED} on. */
     public static LongStream streamSeeds(long count) {
-        return LongStream.concat(
-                LongStream.range(0, count), LongStream.range(FIRST_STORM_SEED, FIRST_STORM_SEED + count / 4));
+        LongStream following = LongStream.range(FIRST_FOLLOWING_SEED, FIRST_FOLLOWING_SEED + count / 4);
+        return Boolean.getBoolean("seeds.onlyFollowing") ? following : LongStream.concat(
+                LongStream.concat(LongStream.range(0, count), LongStream.range(FIRST_STORM_SEED, FIRST_STORM_SEED + count / 4)), following);
+    }
+
+    static boolean isStormSeed(long seed) {
+        return seed >= FIRST_FOLLOWING_SEED ? seed % 2 == 1 : seed >= FIRST_STORM_SEED;
     }
 
     public Scenario getScenario() {
@@ -117,6 +128,9 @@ public final class RandomScenario {
         }
         if (isStorm) {
             changeStormState();
+        }
+        if (hasFollowingSources) {
+            scenario.setRecentlyMoved(selectElement(scenario.definition.switches()).id(), random.nextInt(4) == 0);
         }
         return selectCommand();
     }
@@ -239,7 +253,10 @@ public final class RandomScenario {
     }
 
     private void addAttachments() {
-        for (int count = random.nextInt(4); count > 0; count--) {
+        for (int count = hasFollowingSources ? random.nextInt(1, 3) : 0; count > 0; count--) {
+            builder.addFollowingSource("F" + count, selectNode());
+        }
+        for (int count = random.nextInt(hasFollowingSources ? 3 : 4); count > 0; count--) {
             builder.addSource("G" + count, selectNode(), random.nextBoolean() ? "north" : null);
         }
         for (int count = random.nextInt(4); count > 0; count--) {

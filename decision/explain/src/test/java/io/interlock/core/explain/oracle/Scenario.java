@@ -119,6 +119,13 @@ public final class Scenario {
         return this;
     }
 
+    /** Starts or ends the 3 s after {@code device} has started or stopped reading OPEN. */
+    public Scenario setRecentlyMoved(String device, boolean isRecentlyMoved) {
+        oracleState.setRecentlyMoved(device, isRecentlyMoved);
+        state.setRecentlyMoved(model.getPoints().requireIndex(device), isRecentlyMoved);
+        return this;
+    }
+
     public Scenario setMode(ReasonCode rule, RuleMode mode) {
         modes.put(rule, mode);
         oracleState.setMode(OracleCode.valueOf(rule.name()), OracleCode.Mode.valueOf(mode.name()));

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The components of one state that lines, transformers and closed <em>plain</em> switches form. A point is plain if it is
- * known, has no permit and no recent trip, and is not the one <em>pinned</em> point. So it has the same value in every mode,
+ * known, has no permit, recent trip or qualifier, and is not the one <em>pinned</em> point. So it has the same value in every mode,
  * world and view of the facts. All other points are <em>variable</em>, and a search evaluates them itself.
  *
  * <p>It is a cache: {@link #applyChanges} follows the change log of the state, and the other methods describe the state as it
@@ -129,12 +129,13 @@ public final class Contraction {
 
     private void invalidateKey(int key) {
         int node = key - state.getNodeKey(0);
+        int point = state.findPoint(key);
         if (node >= 0 && node < model.getNodes().size()) {
             invalidateStation(model.getNodeStation(node));
-        } else if (node < 0 && key != IdIndex.ABSENT) {
-            invalidateStation(model.getNodeStation(model.getNode1(key)));
-            if (model.getNode2(key) != IdIndex.ABSENT) {
-                invalidateStation(model.getNodeStation(model.getNode2(key)));
+        } else if (point != IdIndex.ABSENT) {
+            invalidateStation(model.getNodeStation(model.getNode1(point)));
+            if (model.getNode2(point) != IdIndex.ABSENT) {
+                invalidateStation(model.getNodeStation(model.getNode2(point)));
             }
         }
     }

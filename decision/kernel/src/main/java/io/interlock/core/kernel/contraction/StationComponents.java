@@ -21,7 +21,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
  */
 final class StationComponents {
     private static final int UNASSIGNED = Integer.MAX_VALUE;
-    private static final int DISCONNECTOR_FEATURES = Feature.UNKNOWN_DISCONNECTOR | Feature.TRAVELING_DISCONNECTOR;
+    /** The features that no plain switch gives. */
+    private static final int UNCERTAIN_FEATURES = Feature.UNKNOWN_DISCONNECTOR | Feature.TRAVELING_DISCONNECTOR | Feature.RECENT_MOVEMENTS;
 
     final int[] nodeByPort;
     final int[] leaderByPort;
@@ -204,8 +205,10 @@ final class StationComponents {
             int point = featureIndex.getPoint(node, index);
             int status = getStatus(point, pinnedPoint);
             if (status == Status.ACTIVE) {
-                builder.plainFeatures |= featureIndex.getPointFeatures(point) & ~DISCONNECTOR_FEATURES;
-            } else if (status != 0) {
+                builder.plainFeatures |= featureIndex.getPointFeatures(point) & ~UNCERTAIN_FEATURES;
+            } else if (status == 0) {
+                builder.plainFeatures |= featureIndex.getPointFeatures(point) & Feature.SENSOR;
+            } else {
                 builder.points.add(point);
                 builder.pointFeatures |= featureIndex.getPointFeatures(point);
             }
@@ -214,7 +217,7 @@ final class StationComponents {
 
     /** Returns 0 or ACTIVE only if {@code point} is plain. */
     int getStatus(int point, int pinnedPoint) {
-        return point == pinnedPoint || trips.hasTripAfter(point, Long.MIN_VALUE)
+        return point == pinnedPoint || trips.hasTripAfter(point, Long.MIN_VALUE) || state.hasQualifier(point)
                 ? Status.UNKNOWN
                 : state.getStatus(point);
     }

@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of held loads or sources, or the disconnectors, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
+ * The nodes of held loads or sources, or the switches, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
  * without passing a node that certainly reaches one of {@code barrierFeatures}. It omits switches that the frame fixes.
- * A formula about a disconnector must be false if that can carry no current, because a list may omit it then.
+ * A formula about an unknown or traveling disconnector must be false if that can carry no current, because a list may omit it then.
  */
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     /**
@@ -92,7 +92,7 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     private boolean isElement(WorldSet worlds, int point) {
         return frame.getFixedValue(point) == Truth.UNCERTAIN
                 && worlds.givesFeature(frame, point, feature, Truth.TRUE)
-                && mayCarryCurrent(worlds.getFacts(), frame, point);
+                && ((feature & Feature.RECENT_MOVEMENTS) != 0 || mayCarryCurrent(worlds.getFacts(), frame, point));
     }
 
     /** Returns false only if a terminal of {@code disconnector} has nothing else but certainly open switches. */
@@ -106,7 +106,7 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         FeatureIndex features = facts.getFeatureIndex();
         Adjacency adjacency = facts.getModel().getAdjacency();
         boolean isDeadEnd =
-                ((features.getFixedFeatures(node) | features.getVariableFeatures(node)) & Feature.INFEED) == 0;
+                ((features.getFixedFeatures(node) | features.getVariableFeatures(node)) & (Feature.INFEED | Feature.FOLLOWING_SOURCE)) == 0;
         for (int edge = adjacency.getFirstEdge(node); isDeadEnd && edge < adjacency.getFirstEdge(node + 1); edge++) {
             int device = adjacency.getElement(edge);
             isDeadEnd = adjacency.getKind(edge).isSwitch()

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.logic;
 
+import io.interlock.core.kernel.network.Feature;
 import it.unimi.dsi.fastutil.objects.ObjectImmutableList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement about one world, in negation normal form. */
 public sealed interface Formula {
-    /** An atom or its negation. */
+    /** An atom or its negation. {@link #negate} is its exact opposite, also if the atom has the mark {@link Feature#RUNNING}. */
     record Literal(Atom atom, boolean isPositive) implements Formula {
         public Literal negate() {
             return new Literal(atom, !isPositive);
@@ -91,13 +92,36 @@ public sealed interface Formula {
         return joinOperands(false, operands);
     }
 
+    /**
+     * Returns {@code atom} or its negation. A grid-following source may run or not, so under the mark {@link Feature#RUNNING} it
+     * can end a path that a formula needs, and never one that it excludes. Each choice of the running sources that satisfies a
+     * formula therefore satisfies the one with these literals, and no proof needs cases for them.
+     */
+    static Literal ofAtom(Atom atom, boolean isPositive) {
+        if ((atom.features() & Feature.RUNNING) == 0) {
+            return new Literal(atom, isPositive);
+        }
+        int features = (atom.features() & ~Feature.FOLLOWING_SOURCE) | (isPositive ? Feature.FOLLOWING_SOURCE : 0);
+        return new Literal(new Atom(atom.frame(), atom.start(), features, atom.target(), atom.ignoredNodes()), isPositive);
+    }
+
+    /** Returns a formula that holds if {@code formula} is false for some choice of the running sources. */
     static Formula not(Formula formula) {
+        return invertFormula(formula, literal -> ofAtom(literal.atom, !literal.isPositive));
+    }
+
+    /** Returns the exact opposite of {@code formula}, which implies that no choice of the running sources satisfies that. */
+    static Formula negateExactly(Formula formula) {
+        return invertFormula(formula, Literal::negate);
+    }
+
+    private static Formula invertFormula(Formula formula, UnaryOperator<Literal> inversion) {
         return switch (formula) {
-            case Literal literal -> literal.negate();
-            case Deferred deferred -> deferred.isRedundant ? of(false) : defer(() -> not(deferred.getFormula()));
-            case Junction(boolean isAll, List<Formula> operands) -> mapOperands(!isAll, operands, Formula::not);
+            case Literal literal -> inversion.apply(literal);
+            case Deferred deferred -> deferred.isRedundant ? of(false) : defer(() -> invertFormula(deferred.getFormula(), inversion));
+            case Junction(boolean isAll, List<Formula> operands) -> mapOperands(!isAll, operands, operand -> invertFormula(operand, inversion));
             case Quantifier quantifier ->
-                new Quantifier(!quantifier.isAll, quantifier.domain, element -> not(quantifier.createBody(element)));
+                new Quantifier(!quantifier.isAll, quantifier.domain, element -> invertFormula(quantifier.createBody(element), inversion));
         };
     }
 

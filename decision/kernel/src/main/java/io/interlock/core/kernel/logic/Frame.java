@@ -52,7 +52,7 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
 
     /** Returns the formula "{@code start} reaches a node with one of {@code features}". */
     public Formula reaches(int start, int features) {
-        return new Formula.Literal(new Atom(this, start, features, IdIndex.ABSENT, null), true);
+        return Formula.ofAtom(new Atom(this, start, features, IdIndex.ABSENT, null), true);
     }
 
     /** As {@link #reaches}, but the features of {@code ignoredNodes} do not count. */

@@ -68,7 +68,7 @@ public record Gain(SwitchMovement movement) {
         }
         Literal open = avoidsDevice(literal.atom(), literal.atom().start());
         return literal.isPositive() == movement.isClose()
-                ? allOf(usesDevice(open.atom()), open.negate())
+                ? allOf(usesDevice(open.atom()), not(open))
                 : Formula.of(false);
     }
 
@@ -94,7 +94,7 @@ public record Gain(SwitchMovement movement) {
 
     /** {@code start} reaches a target of {@code atom} with the device open. */
     private Literal avoidsDevice(Atom atom, int start) {
-        return new Literal(atom.withStart(atom.frame().withPosition(movement.device(), false), start), true);
+        return Formula.ofAtom(atom.withStart(atom.frame().withPosition(movement.device(), false), start), true);
     }
 
     /** Both results use the same atoms, those with the device open, so that a proof can relate them. */

@@ -21,7 +21,9 @@ public enum View {
     /** What no switch can separate. */
     WITHOUT_SWITCHES(FALSE, FALSE, TRUE, TRUE, FALSE),
     /** The paths that count as the bypass of a disconnector. */
-    SWITCHES_ONLY(UNCERTAIN, UNCERTAIN, FALSE, FALSE, FALSE);
+    SWITCHES_ONLY(UNCERTAIN, UNCERTAIN, FALSE, FALSE, FALSE),
+    /** As {@link #CONDUCTING}, without the switches that have read OPEN in the last 3 s. A sensor's reading may predate their closing. */
+    OBSERVATION(UNCERTAIN, UNCERTAIN, TRUE, TRUE, FALSE);
 
     private static final Truth[] VALUES_BY_CODE = {FALSE, UNCERTAIN, FALSE, TRUE};
 
@@ -40,6 +42,6 @@ public enum View {
     }
 
     boolean includesView(View other) {
-        return (other.codes & ~codes) == 0;
+        return (other.codes & ~codes) == 0 && (this != OBSERVATION || other == OBSERVATION);
     }
 }

@@ -113,7 +113,12 @@ public final class WorldSet {
 
     public Truth getEdgeValue(Frame frame, int edge) {
         Truth value = frame.view().getValue(adjacency.getKindOrdinal(edge));
-        return value != Truth.UNCERTAIN ? value : getPointValue(frame, adjacency.getElement(edge));
+        return value != Truth.UNCERTAIN ? value : getSwitchValue(frame, adjacency.getElement(edge));
+    }
+
+    /** Returns the value of the edge of the switch {@code device}, whose position the view of {@code frame} must follow. */
+    public Truth getSwitchValue(Frame frame, int device) {
+        return frame.view() == View.OBSERVATION && facts.wasRecentlyOpen(device) ? Truth.FALSE : getPointValue(frame, device);
     }
 
     /** Returns whether "a path of {@code atom} may end at {@code node}" has at least the value {@code bound}. */
@@ -127,7 +132,7 @@ public final class WorldSet {
     /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */
     public boolean hasFeature(Frame frame, int node, int features, Truth bound) {
         return (featureIndex.getFixedFeatures(node) & features) != 0
-                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | UNHELD_LOAD | UNHELD_SOURCE)) & features)
+                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | Feature.UNHELD)) & features)
                                 != 0
                         && hasVariableFeature(frame, node, features, bound));
     }
@@ -140,14 +145,9 @@ public final class WorldSet {
                 }
             }
         }
-        if ((features & UNHELD_LOAD) != 0
-                && (featureIndex.getFixedFeatures(node) & LOAD) != 0
-                && !facts.hasTagFeature(node, HELD_LOAD)) {
-            return true;
-        }
-        if ((features & UNHELD_SOURCE) != 0
-                && (featureIndex.getFixedFeatures(node) & SOURCE) != 0
-                && !facts.hasTagFeature(node, HELD_SOURCE)) {
+        int unheld = features & Feature.UNHELD & Feature.addSpecialCases(featureIndex.getFixedFeatures(node));
+        if (((unheld & UNHELD_LOAD) != 0 && !facts.hasTagFeature(node, HELD_LOAD))
+                || ((unheld & ~UNHELD_LOAD) != 0 && !facts.hasTagFeature(node, HELD_SOURCE))) {
             return true;
         }
         // The certain graph lacks a portable earth that is only about to be applied.
@@ -158,7 +158,11 @@ public final class WorldSet {
     /** Returns whether "{@code point} gives its nodes one of {@code features}" has at least the value {@code bound}. */
     public boolean givesFeature(Frame frame, int point, int features, Truth bound) {
         int candidates = featureIndex.getPointFeatures(point) & features;
-        return switch (candidates) {
+        if (((candidates & Feature.SENSOR) != 0 && !facts.hasQualifier(point))
+                || ((candidates & Feature.RECENT_MOVEMENTS) != 0 && (facts.getMovementFeatures(point) & candidates) != 0)) {
+            return true;
+        }
+        return switch (candidates & ~(Feature.SENSOR | Feature.RECENT_MOVEMENTS)) {
             case Feature.NONE -> false;
             case TRAVELING_DISCONNECTOR -> facts.hasAnyFlag(point, Status.IN_TRAVEL);
             case UNKNOWN_DISCONNECTOR, UNKNOWN_DISCONNECTOR | TRAVELING_DISCONNECTOR ->

@@ -127,6 +127,28 @@ public record Facts(
         return (getStatus(key, REQUIREMENTS_BY_FLAGS[flags]) & flags) != 0;
     }
 
+    /** Returns whether {@code point} has moved recently or is out of service. Without grid-following sources, none has or is. */
+    public boolean hasQualifier(int point) {
+        return getModel().hasFollowingSources() && hasAnyFlag(state.getQualifierKey(point), 1);
+    }
+
+    /** Returns whether the switch {@code device} reads OPEN, or did in the last 3 s. */
+    public boolean wasRecentlyOpen(int device) {
+        return !hasAnyFlag(device, Status.ACTIVE | Status.UNKNOWN) || hasQualifier(device);
+    }
+
+    /** Returns the {@link Feature#RECENT_MOVEMENTS} of the two-terminal switch {@code device}. */
+    public int getMovementFeatures(int device) {
+        // A search discards a read of the exact status that equals a read of the position, so this reads flags.
+        boolean readsOpen = !hasAnyFlag(device, Status.ACTIVE | Status.UNKNOWN);
+        boolean hasMoved = hasQualifier(device);
+        if (!hasAnyFlag(device, Status.UNKNOWN | Status.PERMITS)) {
+            return !hasMoved ? Feature.NONE : readsOpen ? Feature.RECENT_OPENING : Feature.RECENT_CLOSING;
+        }
+        int opening = Feature.POSSIBLE_OPENING | (hasAnyFlag(device, Status.UNKNOWN) ? Feature.NONE : Feature.KNOWN_POSSIBLE_OPENING);
+        return (hasMoved || !readsOpen ? opening : Feature.NONE) | (hasMoved || readsOpen ? Feature.RECENT_CLOSING : Feature.NONE);
+    }
+
     /** Returns whether a hold or portable earth gives {@code node} one of {@code features}. */
     public boolean hasTagFeature(int node, int features) {
         return (features & Feature.TAGS) != 0 && hasAnyFlag(state.getNodeKey(node), features & Feature.TAGS);

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.network;
 
+import io.interlock.core.model.IdIndex;
 import static io.interlock.core.kernel.network.Feature.BRANCH;
 import static io.interlock.core.kernel.network.Feature.CUSTOMER;
 import static io.interlock.core.kernel.network.Feature.EARTH;
@@ -19,7 +20,7 @@ import java.util.Arrays;
 
 /** The {@link Feature}s that the model allows at each node and point. Immutable. */
 public final class FeatureIndex {
-    /** Two words for each node: its fixed features, with its variable ones in the high half; and its first index in {@link #points}. */
+    /** Two words for each node: its fixed and its variable features; and its first index in {@link #points}. */
     private final int[] nodeWords;
 
     private final int[] pointFeatures;
@@ -39,13 +40,16 @@ public final class FeatureIndex {
                             case DISCONNECTOR -> UNKNOWN_DISCONNECTOR | TRAVELING_DISCONNECTOR;
                             case BREAKER, LOAD_BREAK_SWITCH -> Feature.NONE;
                         });
+        for (int point = 0; model.hasFollowingSources() && point < pointFeatures.length; point++) {
+            pointFeatures[point] |= !model.isSwitch(point) ? Feature.SENSOR : model.getNode2(point) == IdIndex.ABSENT ? Feature.NONE : Feature.RECENT_MOVEMENTS;
+        }
         for (int node = 0; node < nodeCount; node++) {
             indexNode(model, node);
         }
     }
 
     private void indexNode(GridModel model, int node) {
-        nodeWords[2 * node] = (model.getNodeSources(node).isEmpty() ? 0 : SOURCE)
+        nodeWords[2 * node] = (model.hasFormingSource(node) ? SOURCE : 0) | (model.hasFollowingSource(node) ? Feature.FOLLOWING_SOURCE : 0)
                 | (model.getNodeLoads(node).isEmpty() ? 0 : LOAD)
                 | (model.getNodeCustomers(node).isEmpty() ? 0 : CUSTOMER);
         points.addAll(model.getShuntPoints(node));
@@ -59,19 +63,19 @@ public final class FeatureIndex {
         }
         nodeWords[2 * node + 3] = points.size();
         for (int index = 0; index < getPointCount(node); index++) {
-            nodeWords[2 * node] |= pointFeatures[getPoint(node, index)] << Character.SIZE;
+            nodeWords[2 * node] |= pointFeatures[getPoint(node, index)];
         }
         modelFeatures |= getFixedFeatures(node) | getVariableFeatures(node);
     }
 
     /** Returns the features that {@code node} has whatever the readings are. */
     public int getFixedFeatures(int node) {
-        return (char) nodeWords[2 * node];
+        return nodeWords[2 * node] & Feature.FIXED;
     }
 
     /** Returns the features that the points at {@code node} can give it. */
     public int getVariableFeatures(int node) {
-        return nodeWords[2 * node] >>> Character.SIZE;
+        return nodeWords[2 * node] & ~Feature.FIXED;
     }
 
     /** Returns the features that {@code point} can give its nodes. */

@@ -46,7 +46,7 @@ record NetworkPages(
         int pointCount = model.getPoints().size();
         int nodeCount = model.getNodes().size();
         byte[] readings = new byte[pointCount];
-        byte[] statuses = new byte[pointCount + nodeCount + 1];
+        byte[] statuses = new byte[pointCount + nodeCount + (model.hasFollowingSources() ? pointCount : 0) + 1];
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
         Arrays.fill(statuses, 0, pointCount, (byte) Status.UNKNOWN);
         return new NetworkPages(

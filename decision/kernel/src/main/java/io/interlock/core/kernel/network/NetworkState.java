@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.network;
 
+import io.interlock.core.model.IdIndex;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HELD_SOURCE;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * service. Applying a reading costs O(1).
  *
  * <p>Proofs read it through {@link Facts}, as one status for each <em>key</em>. The key of a point is its index, and its
- * status is a set of {@link Status} flags. The keys of the nodes follow, with the {@link Feature}s of their tags.
+ * status is a set of {@link Status} flags. The keys of the nodes follow, with the {@link Feature}s of their tags. In a model with
+ * grid-following sources, each point then has a <em>qualifier</em>: 1 for a switch that has moved recently or a sensor out of service, else 0.
  *
  * <p>An instance belongs to one thread. Threads share values as {@link NetworkVersion}s. An index of the state follows
  * its change log, which covers both setters and {@link #moveToNetwork}.
@@ -44,6 +46,7 @@ public class NetworkState {
     private final FeatureIndex featureIndex;
     private final NetworkPages pages;
     private final int pointCount;
+    private final int firstQualifierKey;
 
     /** Equals the statuses of {@link #pages}. Searches read little else, and a flat array needs the fewest loads. */
     private final byte[] statuses;
@@ -67,6 +70,7 @@ public class NetworkState {
         featureIndex = version.featureIndex;
         pages = version.pages.copy();
         pointCount = model.getPoints().size();
+ firstQualifierKey = pointCount + model.getNodes().size();
         statuses = pages.statuses().toArray();
         retainedReadings = new RetainedReadings(pages.retainedReadings(), this::updatePoint);
         recentTrips = new RecentTrips(pages, this::updatePoint);
@@ -237,6 +241,20 @@ public class NetworkState {
         updatePoint(breaker);
     }
 
+    /** Sets whether {@code device} has read OPEN for only a part of the last 3 s. Only a model with grid-following sources keeps it. */
+    public final void setRecentlyMoved(int device, boolean isRecentlyMoved) {
+        setQualifier(device, isRecentlyMoved);
+    }
+
+    public final boolean hasQualifier(int point) {
+        return firstQualifierKey < getGridKey() && statuses[getQualifierKey(point)] != 0;
+    }
+
+    /** Returns the point whose status or qualifier has {@code key}, or {@link IdIndex#ABSENT}. */
+    public final int findPoint(int key) {
+        return key < pointCount ? key : key >= firstQualifierKey && key < getGridKey() ? key - firstQualifierKey : IdIndex.ABSENT;
+    }
+
     public final boolean isOutOfService(int sensor) {
         return pages.outOfServiceSensors().contains(sensor);
     }
@@ -248,6 +266,7 @@ public class NetworkState {
     /** Rules and colors ignore a sensor that is out of service, whatever it reads. */
     public final void setOutOfService(int sensor, boolean outOfService) {
         pages.outOfServiceSensors().set(sensor, outOfService);
+        setQualifier(sensor, outOfService);
         updatePoint(sensor);
     }
 
@@ -276,6 +295,10 @@ public class NetworkState {
 
     public final int getNodeKey(int node) {
         return pointCount + node;
+    }
+
+    final int getQualifierKey(int point) {
+        return firstQualifierKey + point;
     }
 
     /** Returns the key whose status says whether any hold or portable earth exists. */
@@ -311,6 +334,12 @@ public class NetworkState {
         portableEarthsByNode.put(node, earthIds.distinct().sorted().toList());
         setTagFeatures(getNodeKey(node), EARTH | REPORTED_EARTH, portableEarthsByNode.containsKey(node));
         setTagFeatures(getGridKey(), EARTH, !portableEarthsByNode.isEmpty());
+    }
+
+    private void setQualifier(int point, boolean isSet) {
+        if (model.hasFollowingSources() && hasQualifier(point) != isSet) {
+            setStatus(getQualifierKey(point), isSet ? 1 : 0);
+        }
     }
 
     private void setTagFeatures(int key, int features, boolean isPresent) {

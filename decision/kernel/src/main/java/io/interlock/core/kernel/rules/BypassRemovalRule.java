@@ -54,8 +54,10 @@ public record BypassRemovalRule() implements Rule {
                 DisconnectorDuty.of(scope, device, opening.getFrameBefore().withMode(mode));
         Frame after = opening.getFrameAfter().withPosition(device, false).withMode(mode);
         Frame switchyard = after.withView(View.SWITCHES_ONLY);
+        // An opening's own rules take each grid-following source as running.
+        int source = SOURCE | scope.selectFollowingFeatures(Feature.FOLLOWING_SOURCE);
         // The bypass joined both sides, so a source on either side explains all live sensors.
-        Formula lacksSource = allOf(not(after.reaches(duty.node1(), SOURCE)), not(after.reaches(duty.node2(), SOURCE)));
+        Formula lacksSource = allOf(not(after.reaches(duty.node1(), source)), not(after.reaches(duty.node2(), source)));
         return allOf(
                 // Without another bypass, one existed only if the opening's device completes it.
                 opening.matchEitherSide((near, far) ->
@@ -63,7 +65,7 @@ public record BypassRemovalRule() implements Rule {
                 not(duty.isBypassed(after)),
                 anyOf(
                         duty.carriesLoad(
-                                node -> after.reaches(node, SOURCE), node -> after.reaches(node, SOURCE | LOAD)),
+                                node -> after.reaches(node, source), node -> after.reaches(node, source | LOAD)),
                         allOf(
                                 duty.carriesLoad(
                                         node -> after.reaches(node, LIVE_SENSOR), node -> after.reaches(node, INFEED)),

@@ -16,10 +16,10 @@ import io.interlock.core.kernel.network.Feature;
 import java.util.function.IntFunction;
 
 /** The current that the disconnector {@code device} would switch. Four rules share these terms. */
-record DisconnectorDuty(int device, int node1, int node2, Frame before) {
+record DisconnectorDuty(int device, int node1, int node2, Frame before, RuleScope scope) {
     static DisconnectorDuty of(RuleScope scope, int device, Frame before) {
         return new DisconnectorDuty(
-                device, scope.model().getNode1(device), scope.model().getNode2(device), before);
+                device, scope.model().getNode1(device), scope.model().getNode2(device), before, scope);
     }
 
     Formula matchEitherSide(SwitchMovement.SidedFormula formula) {
@@ -29,6 +29,11 @@ record DisconnectorDuty(int device, int node1, int node2, Frame before) {
     /** Returns the graph before the command, with the disconnector open. */
     Frame getOpenFrame() {
         return before.withPosition(device, false);
+    }
+
+    /** With the disconnector open, {@code node} reaches one of {@code features}, or a grid-following source that counts as one. */
+    Formula reachesWhileOpen(int node, int features) {
+        return getOpenFrame().reaches(node, scope.addFollowingSources(features));
     }
 
     /** Closed switches alone join its terminals in {@code frame}. A loop through a line or transformer is no bypass. */
@@ -56,11 +61,11 @@ record DisconnectorDuty(int device, int node1, int node2, Frame before) {
     private Formula reachesSourceOr(int node, int features) {
         Frame open = getOpenFrame();
         return open.equals(before)
-                ? open.reaches(node, VOLTAGE | features)
+                ? reachesWhileOpen(node, VOLTAGE | features)
                 : anyOf(
-                        open.reaches(node, SOURCE | features),
+                        reachesWhileOpen(node, SOURCE | features),
                         allOf(
                                 open.reaches(node, LIVE_SENSOR),
-                                not(open.reaches(node == node1 ? node2 : node1, SOURCE))));
+                                not(reachesWhileOpen(node == node1 ? node2 : node1, SOURCE))));
     }
 }

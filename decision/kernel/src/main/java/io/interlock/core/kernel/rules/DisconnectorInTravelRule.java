@@ -35,9 +35,9 @@ public record DisconnectorInTravelRule() implements Rule {
     /** Returns the violation for the disconnectors that have a fresh in-travel reading. */
     public static Formula loadsTravelingDisconnector(SwitchMovement close, RuleScope scope) {
         Frame before = close.getFrameBefore();
-        return matchAnyCurrent(close, current -> {
+        return matchAnyCurrent(close, scope, current -> {
             IntFunction<Formula> isLoaded = device -> lacksBypassAnd(close, scope, device, current::startsThrough);
-            Formula loadsAny = before.exists(current.fed(), TRAVELING_DISCONNECTOR, current.lacking(), isLoaded);
+            Formula loadsAny = before.exists(current.fed(), TRAVELING_DISCONNECTOR, scope.addFollowingSources(current.lacking()), isLoaded);
             return Formula.withShortcut(current.feedsSide(before), loadsAny);
         });
     }
@@ -47,12 +47,12 @@ public record DisconnectorInTravelRule() implements Rule {
         Frame bay = close.getFrameBefore().withView(View.WITHOUT_BREAKERS);
         Formula loadsAny = close.matchEitherSide((near, far) -> {
             Function<DisconnectorDuty, Formula> isLoaded =
-                    duty -> allOf(matchAnyCurrent(close, current -> current.startsThrough(duty)), isBeside(duty, near));
+                    duty -> allOf(matchAnyCurrent(close, scope, current -> current.startsThrough(duty)), isBeside(duty, near));
             return bay.exists(
                     near, UNKNOWN_DISCONNECTOR, NONE, device -> lacksBypassAnd(close, scope, device, isLoaded));
         });
         return Formula.withShortcut(
-                matchAnyCurrent(close, current -> current.feedsSide(close.getFrameBefore())), loadsAny);
+                matchAnyCurrent(close, scope, current -> current.feedsSide(close.getFrameBefore())), loadsAny);
     }
 
     /** Returns the violation for the one disconnector {@code device}, whose reading must be unknown. */
@@ -61,7 +61,7 @@ public record DisconnectorInTravelRule() implements Rule {
         return allOf(
                 isInTravel ? Formula.of(true) : close.matchEitherSide((near, far) -> isBeside(disconnector, near)),
                 lacksBypassAnd(
-                        close, scope, device, duty -> matchAnyCurrent(close, current -> current.startsThrough(duty))));
+                        close, scope, device, duty -> matchAnyCurrent(close, scope, current -> current.startsThrough(duty))));
     }
 
     @Override
@@ -75,10 +75,10 @@ public record DisconnectorInTravelRule() implements Rule {
         return anyOf(bay.connects(terminal, duty.node1()), bay.connects(terminal, duty.node2()));
     }
 
-    private static Formula matchAnyCurrent(SwitchMovement close, Function<Current, Formula> formula) {
+    private static Formula matchAnyCurrent(SwitchMovement close, RuleScope scope, Function<Current, Formula> formula) {
         return close.matchEitherSide((fed, feeding) -> anyOf(
-                formula.apply(new Current(fed, feeding, VOLTAGE)),
-                formula.apply(new Current(fed, feeding, SOURCE | LOAD))));
+                formula.apply(new Current(fed, feeding, VOLTAGE, scope)),
+                formula.apply(new Current(fed, feeding, SOURCE | LOAD, scope))));
     }
 
     /** {@code current} implies that each side of the disconnector has an infeed after the close. */
@@ -86,24 +86,25 @@ public record DisconnectorInTravelRule() implements Rule {
             SwitchMovement close, RuleScope scope, int device, Function<DisconnectorDuty, Formula> current) {
         DisconnectorDuty duty = DisconnectorDuty.of(scope, device, close.getFrameBefore());
         Frame after = close.getFrameAfter().withPosition(device, false);
-        Formula hasInfeeds = allOf(after.reaches(duty.node1(), INFEED), after.reaches(duty.node2(), INFEED));
+        int infeed = scope.addFollowingSources(INFEED);
+ Formula hasInfeeds = allOf(after.reaches(duty.node1(), infeed), after.reaches(duty.node2(), infeed));
         Formula isLoaded = Formula.withShortcut(hasInfeeds, Formula.defer(() -> current.apply(duty)));
         return allOf(Formula.of(!scope.waivedElements().contains(device)), not(duty.isBypassed(after)), isLoaded);
     }
 
     /** The close joins its terminal {@code feeding} to {@code fed}, whose side lacks VOLTAGE, or else SOURCE and LOAD. */
-    private record Current(int fed, int feeding, int lacking) {
+    private record Current(int fed, int feeding, int lacking, RuleScope scope) {
         /** Follows from {@link #startsThrough} for every disconnector, since the certain graph has none that is unknown. */
         Formula feedsSide(Frame before) {
             Frame certain = before.withMode(Mode.CERTAIN);
             return allOf(
-                    not(certain.reaches(fed, lacking)),
-                    before.reaches(feeding, lacking | VOLTAGE),
+                    not(certain.reaches(fed, scope.addFollowingSources(lacking))),
+                    before.reaches(feeding, scope.addFollowingSources(lacking | VOLTAGE)),
                     not(certain.connects(fed, feeding)),
                     // The far side of the disconnector is energized, and the possible graph has that disconnector.
                     lacking == VOLTAGE
                             ? Formula.of(true)
-                            : before.withMode(Mode.POSSIBLE).reaches(fed, VOLTAGE));
+                            : before.withMode(Mode.POSSIBLE).reaches(fed, scope.addFollowingSources(VOLTAGE)));
         }
 
         /**
@@ -115,15 +116,17 @@ public record DisconnectorInTravelRule() implements Rule {
             // Without a bypass, only the disconnector itself joins its terminals.
             Formula isClosed = duty.before().withView(View.SWITCHES_ONLY).connects(duty.node1(), duty.node2());
             Formula closesCircuit = duty.matchEitherSide((near, far) -> {
-                Formula isLive = open.reaches(far, VOLTAGE);
+                Formula isLive = duty.reachesWhileOpen(far, VOLTAGE);
+                // One grid-following source cannot both run for the feeding side and stand still for the far side.
+                Formula isSeparate = scope.model().hasFollowingSources() ? not(open.connects(feeding, far)) : Formula.of(true);
                 Formula farSide = lacking == VOLTAGE
-                        ? allOf(not(isLive), anyOf(open.reaches(far, LOAD), open.connects(near, far)))
+                        ? allOf(not(isLive), anyOf(duty.reachesWhileOpen(far, LOAD), open.connects(near, far)), isSeparate)
                         : anyOf(
                                 allOf(not(open.reaches(near, LIVE_SENSOR)), isLive),
-                                allOf(open.reaches(far, SOURCE), isClosed));
-                return allOf(not(open.reaches(near, lacking)), farSide, open.connects(fed, near));
+                                allOf(duty.reachesWhileOpen(far, SOURCE), isClosed));
+                return allOf(not(duty.reachesWhileOpen(near, lacking)), farSide, open.connects(fed, near));
             });
-            return allOf(closesCircuit, open.reaches(feeding, lacking | VOLTAGE), not(open.connects(fed, feeding)));
+            return allOf(closesCircuit, duty.reachesWhileOpen(feeding, lacking | VOLTAGE), not(open.connects(fed, feeding)));
         }
     }
 }

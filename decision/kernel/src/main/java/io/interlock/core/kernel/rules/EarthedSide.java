@@ -18,7 +18,7 @@ final class EarthedSide {
     private EarthedSide() {}
 
     /**
-     * A side is evidently live if it is energized, a modeled source possibly reaches it, and either a sensor on it is
+     * A side is evidently live if it is energized, a grid-forming source possibly reaches it, and either a sensor on it is
      * live or none of its earthing switches reads CLOSED. A device with a permit is as in the world, since a sensor cannot
      * show a movement that is still to come.
      */

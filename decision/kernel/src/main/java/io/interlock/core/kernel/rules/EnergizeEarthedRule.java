@@ -22,7 +22,7 @@ record EnergizeEarthedRule() implements Rule {
         }
         Frame before = movement.getFrameBefore();
         return movement.matchEitherSide((near, far) -> allOf(
-                before.reaches(near, VOLTAGE),
+                before.reaches(near, scope.addFollowingSources(VOLTAGE)),
                 anyOf(
                         EarthedSide.isSeparateAndEarthed(before, near, far),
                         before.withView(View.WITHOUT_BREAKERS).reaches(far, REPORTED_EARTH))));

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.rules;
 
+import io.interlock.core.kernel.network.Feature;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
@@ -24,9 +25,9 @@ import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
- * A hold protects a crew. It is violated if a close joins the held section, which no modeled source reaches, to a
+ * A hold protects a crew. It is violated if a close joins the held section, which no grid-forming source reaches, to a
  * separate, energized side; or the section is isolated, and a switch other than a breaker closes at its zone; or the
- * section is isolated, and opening a disconnector or earthing switch separates it from a closed earth; or no modeled
+ * section is isolated, and opening a disconnector or earthing switch separates it from a closed earth; or no grid-forming
  * source reaches the section, and opening a load-breaking device separates it from a closed earth.
  *
  * <p>A source that no switch can separate from any held section does not count, because a tie line or a generator may be
@@ -57,7 +58,7 @@ public record HoldRule() implements Rule {
         // A live sensor does not count as supply of the held side, so induced voltage cannot defeat a hold.
         Formula energizesHold = movement.matchEitherSide((near, far) -> allOf(
                 reachesHold(before, far, scope),
-                before.reaches(near, VOLTAGE),
+                before.reaches(near, scope.addFollowingSources(VOLTAGE)),
                 not(reachesSupply(before, far, scope)),
                 not(before.connects(near, far))));
         return movement.kind() == SwitchKind.BREAKER
@@ -104,13 +105,16 @@ public record HoldRule() implements Rule {
                                 not(frame.reachesExcept(node, SOURCE, scope.findBoundarySourceNodes(source))))));
     }
 
-    /** {@code node} reaches a source that a switch can separate from every held section. */
     private static Formula reachesSupply(Frame frame, int node, RuleScope scope) {
+        return reachesUnheldSource(frame, node, UNHELD_SOURCE, scope);
+    }
+
+    /** {@code node} reaches one of {@code sources} that a switch can separate from every held section. */
+    private static Formula reachesUnheldSource(Frame frame, int node, int sources, RuleScope scope) {
         IntSet ignoredNodes =
                 scope.heldNode() == IdIndex.ABSENT ? IntSet.of() : scope.findBoundarySourceNodes(scope.heldNode());
         return ignoredNodes.isEmpty()
-                ? frame.reaches(node, UNHELD_SOURCE)
-                : frame.reachesExcept(node, UNHELD_SOURCE, ignoredNodes);
+                ? frame.reaches(node, sources) : frame.reachesExcept(node, sources, ignoredNodes);
     }
 
     private static Formula removesEarth(SwitchMovement movement, RuleScope scope) {
@@ -124,19 +128,20 @@ public record HoldRule() implements Rule {
                         reachesIsolatedHold(after, zone, near, scope)));
     }
 
-    /** A section is isolated if its zone has no modeled source, and no load that a switch could separate from it. */
+    /** A section is isolated if its zone has no source of either kind, and no load that a switch could separate from it. */
     public static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
-        if (scope.heldNode() != IdIndex.ABSENT) {
+        int sources = UNHELD_SOURCE | scope.selectFollowingFeatures(Feature.UNHELD_FOLLOWING_SOURCE);
+ if (scope.heldNode() != IdIndex.ABSENT) {
             return allOf(
                     frame.connects(node, scope.heldNode()),
                     not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(scope.heldNode()))),
-                    not(reachesSupply(zone, node, scope)));
+                    not(reachesUnheldSource(zone, node, sources, scope)));
         }
         // No switch separates two held loads of the zone. The shortcut needs the path to one that is required below.
         Formula hasOneLoadGroup = zone.forAll(
                 node,
                 HELD_LOAD,
-                UNHELD_SOURCE | UNHELD_LOAD,
+                sources | UNHELD_LOAD,
                 held -> anyOf(
                         not(zone.connects(node, held)),
                         Formula.withShortcut(
@@ -144,7 +149,7 @@ public record HoldRule() implements Rule {
                                 not(zone.reachesExcept(node, HELD_LOAD, scope.findBoundaryLoadNodes(held))))));
         return allOf(
                 frame.reaches(node, HOLD),
-                not(zone.reaches(node, UNHELD_SOURCE | UNHELD_LOAD)),
+                not(zone.reaches(node, sources | UNHELD_LOAD)),
                 anyOf(not(zone.reaches(node, LOAD)), allOf(frame.reaches(node, HELD_LOAD), hasOneLoadGroup)));
     }
 

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.rules;
 
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.InseparableNodes;
@@ -14,6 +15,19 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 public record RuleScope(GridModel model, IntSet waivedElements, int heldNode) {
     public static RuleScope of(GridModel model) {
         return new RuleScope(model, IntSet.of(), IdIndex.ABSENT);
+    }
+
+    /**
+     * Returns {@code features} with the grid-following sources. One that runs is a source, and any counts like a load, because it
+     * can feed current into a switch.
+     */
+    public int addFollowingSources(int features) {
+        return features | selectFollowingFeatures((features & Feature.LOAD) != 0 ? Feature.FOLLOWING_SOURCE : (features & Feature.SOURCE) != 0 ? Feature.RUNNING : Feature.NONE);
+    }
+
+    /** Returns {@code features} if the model has a grid-following source, and else none. */
+    public int selectFollowingFeatures(int features) {
+        return model.hasFollowingSources() ? features : Feature.NONE;
     }
 
     /** Returns the nodes with a load that no switch can separate from {@code node}. */

@@ -32,7 +32,8 @@ public final class Rules {
             Map.entry(ReasonCode.BYPASS_REMOVAL, new BypassRemovalRule()),
             Map.entry(ReasonCode.EARTH_SPREAD, new EarthSpreadRule()),
             Map.entry(ReasonCode.UNDEFINED_AREA, new UndefinedAreaRule()),
-            Map.entry(ReasonCode.TAGGED, new HoldRule())));
+            Map.entry(ReasonCode.UNPROVEN_ISLAND, new UnprovenIslandRule()),
+ Map.entry(ReasonCode.TAGGED, new HoldRule())));
 
     private Rules() {}
 

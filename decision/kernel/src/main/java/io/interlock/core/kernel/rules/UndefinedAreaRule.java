@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.rules;
 
+import io.interlock.core.kernel.network.Feature;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
@@ -19,37 +20,40 @@ import java.util.function.Function;
 record UndefinedAreaRule() implements Rule {
     @Override
     public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
-        return hasUndefinedTerminal(movement, Mode.CERTAIN, Mode.POSSIBLE);
+        return hasUndefinedTerminal(movement, scope, Mode.CERTAIN, Mode.POSSIBLE);
     }
 
     /** The readings contradict each other, or permits alone make the color POSSIBLE. */
     @Override
     public Formula defineKnownViolation(SwitchMovement movement, RuleScope scope) {
-        return hasUndefinedTerminal(movement, Mode.PERMITS_INACTIVE, Mode.PERMITS_ACTIVE);
+        return hasUndefinedTerminal(movement, scope, Mode.PERMITS_INACTIVE, Mode.PERMITS_ACTIVE);
     }
 
-    private static Formula hasUndefinedTerminal(SwitchMovement movement, Mode lower, Mode upper) {
+    private static Formula hasUndefinedTerminal(SwitchMovement movement, RuleScope scope, Mode lower, Mode upper) {
         if (!movement.isClose()) {
             return Formula.of(false);
         }
         Frame before = movement.getFrameBefore();
         return movement.isEarthing()
-                ? isUndefined(before, movement.node1(), lower, upper)
-                : movement.matchEitherSide((near, far) -> isUndefined(before, near, lower, upper));
+                ? isUndefined(scope, before, movement.node1(), lower, upper)
+                : movement.matchEitherSide((near, far) -> isUndefined(scope, before, near, lower, upper));
     }
 
     /** A color is POSSIBLE if a path is absent in mode {@code lower} and present in {@code upper}. */
-    private static Formula isUndefined(Frame frame, int node, Mode lower, Mode upper) {
+    private static Formula isUndefined(RuleScope scope, Frame frame, int node, Mode lower, Mode upper) {
         Function<Mode, Formula> isEnergized = mode -> frame.withMode(mode).reaches(node, VOLTAGE);
         Function<Mode, Formula> isEarthed =
                 mode -> frame.withMode(mode).withView(View.WITHOUT_TRANSFORMERS).reaches(node, EARTH);
         Formula mayBeEnergized = frame.withMode(upper).reaches(node, SOURCE | REPORTED_LIVE_SENSOR);
+        Formula mayFeedEarth = scope.model().hasFollowingSources()
+                ? allOf(isEarthed.apply(upper), frame.withMode(upper).reaches(node, Feature.FOLLOWING_SOURCE))
+                : Formula.of(false);
         Formula mayBeEarthedOrLive = anyOf(isEarthed.apply(upper), isEnergized.apply(upper));
         return anyOf(
                 allOf(isEnergized.apply(Mode.CERTAIN), isEarthed.apply(Mode.CERTAIN)),
                 allOf(
                         not(isEnergized.apply(lower)),
-                        anyOf(mayBeEnergized, allOf(mayBeEarthedOrLive, not(isEarthed.apply(lower))))));
+                        anyOf(mayBeEnergized, mayFeedEarth, allOf(mayBeEarthedOrLive, not(isEarthed.apply(lower))))));
     }
 
     @Override

@@ -145,7 +145,7 @@ public final class ProofSearch implements Prover {
     }
 
     private Solution proveViolation(Claim claim) {
-        Formula violation = not(claim.formula());
+        Formula violation = Formula.negateExactly(claim.formula());
         Solution solution = solveFormula(violation, claim.facts());
         if (claim.kind() == Claim.Kind.INDEPENDENT_OF_UNKNOWNS) {
             solution = preferIndependentWitness(violation, claim.facts(), solution);
@@ -325,7 +325,7 @@ public final class ProofSearch implements Prover {
      * whatever the unknown readings are. A witness has values of the unknown readings that avoid the formula.
      */
     public Solution proveForPositions(Formula formula, Facts facts, IntList activePoints) {
-        return solveSelection(not(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
+        return solveSelection(Formula.negateExactly(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
     }
 
     /**
@@ -360,7 +360,7 @@ public final class ProofSearch implements Prover {
     /** As {@link #proveForPositions}. A proof is valid only as long as {@code isClosed} is, so it must not be cached. */
     private Solution proveForClosedDevices(Formula formula, Facts facts, IntPredicate isClosed) {
         return solveSelection(
-                not(formula),
+                Formula.negateExactly(formula),
                 facts,
                 new Step.PermitPositions(new DeviceSetView(facts.getModel().getSwitchCount(), isClosed)));
     }

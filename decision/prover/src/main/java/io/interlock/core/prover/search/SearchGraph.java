@@ -104,7 +104,7 @@ final class SearchGraph {
                 points |= 1L << breakers.nextInt();
             }
         }
-        overriddenPoints = points;
+        overriddenPoints = frame.view() == View.OBSERVATION ? -1L : points;
         uniformStatuses = worlds.hasAssumptions()
                 ? 0
                 : facts.checkVersion() == OutstandingCommand.NO_RETENTION ? -1 : KNOWN_READING_STATUSES;
@@ -270,7 +270,7 @@ final class SearchGraph {
     }
 
     private int evaluateSwitch(int point, int statusBit) {
-        boolean isClosed = worlds.getPointValue(frame, point).isAtLeast(bound);
+        boolean isClosed = worlds.getSwitchValue(frame, point).isAtLeast(bound);
         if ((overriddenPoints & (1L << point)) == 0) {
             knownStatuses |= statusBit & uniformStatuses;
             conductingStatuses |= isClosed ? statusBit : 0;

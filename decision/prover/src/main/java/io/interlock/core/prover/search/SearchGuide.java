@@ -16,7 +16,7 @@ public final class SearchGuide {
     private static final int SENSORS = Feature.addSpecialCases(Feature.LIVE_SENSOR);
 
     /** For each node, the features that it can have without a tag. Most searches read nothing else. */
-    private final char[] possibleFeatures;
+    private final int[] possibleFeatures;
 
     /** For each node: its only earthing switch, and its only sensor. */
     private final int[] shuntPoints;
@@ -28,12 +28,12 @@ public final class SearchGuide {
         earthingSwitches = IntImmutableList.toList(
                 IntStream.range(0, model.getSwitchCount()).filter(device -> model.getNode2(device) == IdIndex.ABSENT));
         stationGraph = new StationGraph(model);
-        possibleFeatures = new char[model.getNodes().size()];
+        possibleFeatures = new int[model.getNodes().size()];
         shuntPoints = new int[2 * possibleFeatures.length];
         for (int node = 0; node < model.getNodes().size(); node++) {
             int fixedFeatures = featureIndex.getFixedFeatures(node);
             possibleFeatures[node] =
-                    (char) (Feature.addSpecialCases(fixedFeatures) | featureIndex.getVariableFeatures(node));
+                    Feature.addSpecialCases(fixedFeatures) | featureIndex.getVariableFeatures(node);
             shuntPoints[2 * node] = findOnlyPoint(model.getShuntPoints(node), model::isSwitch);
             shuntPoints[2 * node + 1] = findOnlyPoint(model.getShuntPoints(node), point -> !model.isSwitch(point));
         }

@@ -19,7 +19,7 @@ final class StationGraph {
         IntList sourceStations = new IntArrayList();
         for (int station = 0; station < model.getStations().size(); station++) {
             for (int node : model.getStationNodes(station).toIntArray()) {
-                if (!model.getNodeSources(node).isEmpty()) {
+                if (model.hasFormingSource(node)) {
                     sourceStations.add(station);
                 }
                 for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {

@@ -8,12 +8,12 @@ import io.interlock.core.api.SectionColor;
 abstract class ColorEvidence {
     abstract boolean hasFact(ColorFact fact, int node);
 
-    /** Returns whether a source or live sensor is in the certain graph. */
+    /** Returns whether a grid-forming source or live sensor is in the certain graph. */
     public boolean isEnergized(int node) {
         return hasFact(ColorFact.IS_ENERGIZED, node);
     }
 
-    /** Returns whether a source or live sensor is in the possible graph. */
+    /** Returns whether a grid-forming source or live sensor is in the possible graph. */
     public boolean mayBeEnergized(int node) {
         return hasFact(ColorFact.MAY_BE_ENERGIZED, node);
     }
@@ -31,6 +31,11 @@ abstract class ColorEvidence {
         return hasFact(ColorFact.MAY_REACH_LIVE_SENSOR, node);
     }
 
+    /** Returns whether a grid-following source is in the possible graph. */
+    public boolean mayReachFollowingSource(int node) {
+        return hasFact(ColorFact.MAY_REACH_FOLLOWING_SOURCE, node);
+    }
+
     /** Applies the color table, and evaluates only the facts that it needs. */
     public SectionColor deriveColor(int node) {
         if (isEnergized(node)) {
@@ -40,8 +45,8 @@ abstract class ColorEvidence {
             return new SectionColor(mayBeEarthed(node) ? Color.UNDEFINED : Color.ENERGIZED, Certainty.POSSIBLE);
         }
         if (mayBeEarthed(node)) {
-            return new SectionColor(Color.EARTHED, isEarthed(node) ? Certainty.CERTAIN : Certainty.POSSIBLE);
+            return mayReachFollowingSource(node) ? new SectionColor(Color.UNDEFINED, Certainty.POSSIBLE) : new SectionColor(Color.EARTHED, isEarthed(node) ? Certainty.CERTAIN : Certainty.POSSIBLE);
         }
-        return new SectionColor(Color.DEAD, mayReachLiveSensor(node) ? Certainty.POSSIBLE : Certainty.CERTAIN);
+        return new SectionColor(Color.DEAD, mayReachLiveSensor(node) || mayReachFollowingSource(node) ? Certainty.POSSIBLE : Certainty.CERTAIN);
     }
 }

@@ -105,21 +105,32 @@ public final class CommandEffect {
     /** Follows the color table from its first row, and skips the facts that an earlier row hides. */
     private void addChanges(int terminal) {
         if (!open.isEnergized(terminal) && changesFact(ColorFact.MAY_BE_ENERGIZED, terminal)) {
-            changedNodes.addAll(listSide(ColorFact.MAY_BE_ENERGIZED, terminal));
-            return;
+            if (!open.mayReachFollowingSource(terminal)) {
+                changedNodes.addAll(listSide(ColorFact.MAY_BE_ENERGIZED, terminal));
+                return;
+            }
+            // A possible earth beside a grid-following source is UNDEFINED already.
+            addSideWithout(ColorFact.MAY_BE_ENERGIZED, terminal, ColorFact.MAY_BE_EARTHED);
         }
         if (changesFact(ColorFact.IS_ENERGIZED, terminal)) {
             changedNodes.addAll(listSide(ColorFact.IS_ENERGIZED, terminal));
-        } else if ((open.isEnergized(terminal) || !open.mayBeEnergized(terminal))
+        } else if ((open.isEnergized(terminal) || !(open.mayBeEnergized(terminal) || open.mayReachFollowingSource(terminal)))
                 && changesFact(ColorFact.IS_EARTHED, terminal)) {
             changedNodes.addAll(listSide(ColorFact.IS_EARTHED, terminal));
         }
         if (changesFact(ColorFact.MAY_BE_EARTHED, terminal)) {
             addSideWithout(ColorFact.MAY_BE_EARTHED, terminal, ColorFact.IS_ENERGIZED);
         }
-        if (!open.isEnergized(terminal)
-                && !open.mayBeEnergized(terminal)
-                && changesFact(ColorFact.MAY_REACH_LIVE_SENSOR, terminal)) {
+        if (open.isEnergized(terminal) || open.mayBeEnergized(terminal) || open.mayReachFollowingSource(terminal)) {
+            return;
+        }
+        if (changesFact(ColorFact.MAY_REACH_FOLLOWING_SOURCE, terminal)) {
+            listSide(ColorFact.MAY_REACH_FOLLOWING_SOURCE, terminal).forEach(node -> {
+                if (open.mayBeEarthed(node) || !open.mayReachLiveSensor(node)) {
+                    changedNodes.add(node);
+                }
+            });
+        } else if (changesFact(ColorFact.MAY_REACH_LIVE_SENSOR, terminal)) {
             addSideWithout(ColorFact.MAY_REACH_LIVE_SENSOR, terminal, ColorFact.MAY_BE_EARTHED);
         }
     }

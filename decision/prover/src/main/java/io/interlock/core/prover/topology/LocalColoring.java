@@ -45,7 +45,7 @@ public final class LocalColoring extends ColorEvidence {
         search = new FactSearch(model, graph, known);
     }
 
-    /** Returns whether a modeled source is in the certain graph. */
+    /** Returns whether a grid-forming source is in the certain graph. */
     public boolean isSupplied(int node) {
         return hasFact(ColorFact.IS_SUPPLIED, node);
     }
@@ -100,6 +100,9 @@ public final class LocalColoring extends ColorEvidence {
 
     @Override
     boolean hasFact(ColorFact fact, int node) {
+        if (fact == ColorFact.MAY_REACH_FOLLOWING_SOURCE && !model.hasFollowingSources()) {
+            return false;
+        }
         if (!known.isTrue(fact, node) && !known.isFalse(fact, node)) {
             searchFact(fact, node);
             chargeSteps();
