@@ -1,6 +1,5 @@
 package io.interlock.oracle;
 
-import java.util.stream.Stream;
 import static io.interlock.oracle.Worlds.existsWorld;
 import static io.interlock.oracle.Worlds.withValue;
 
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The specification of verdicts, by exhaustive enumeration of worlds. Exponential: for small networks only. It follows
@@ -102,7 +102,8 @@ public final class Oracle {
                 .filter(device -> network.isOpening(command)
                         && !holdsInAllWorlds(
                                 command,
-                                network.runAllSources(getInitialValues(command, OracleCode.BYPASS_REMOVAL, state.listOutstanding())),
+                                network.runAllSources(
+                                        getInitialValues(command, OracleCode.BYPASS_REMOVAL, state.listOutstanding())),
                                 transition -> !transition.newlyLoads(device)))
                 .toList();
     }
@@ -126,9 +127,12 @@ public final class Oracle {
 
     /** Returns whether, for some positions of the permitted and reclosing devices and the running sources, no value of the unknown readings avoids the rule. */
     public boolean isViolationIndependentOfUnknowns(TestCommand command, OracleCode rule) {
-        List<String> devices = Stream.concat(state.listMovableDevices(state.listOutstanding()).stream()
-                .filter(device -> !device.equals(command.device()) && !state.getReading(device).isUnknown()),
-                network.followingNodes.stream().map(OracleNetwork::getRunPoint)).toList();
+        List<String> devices = Stream.concat(
+                        state.listMovableDevices(state.listOutstanding()).stream()
+                                .filter(device -> !device.equals(command.device())
+                                        && !state.getReading(device).isUnknown()),
+                        network.followingNodes.stream().map(OracleNetwork::getRunPoint))
+                .toList();
         for (int positions = 0; positions < 1 << devices.size(); positions++) {
             Map<String, Boolean> values = getInitialValues(command, rule, List.of());
             for (int index = 0; index < devices.size(); index++) {
@@ -187,8 +191,8 @@ public final class Oracle {
                                 && transition.isBetweenIslands(transition.after));
             case BYPASS_REMOVAL ->
                 listTravelingDisconnectors().stream()
-                        .anyMatch(device ->
-                                holdsInAllWorlds(command, network.runAllSources(values), transition -> transition.newlyLoads(device)));
+                        .anyMatch(device -> holdsInAllWorlds(
+                                command, network.runAllSources(values), transition -> transition.newlyLoads(device)));
             default -> removesEarthOfHold(command, values);
         };
     }

@@ -19,8 +19,8 @@ public enum OracleCode {
     BYPASS_REMOVAL,
     EARTH_SPREAD,
     UNDEFINED_AREA,
- UNPROVEN_ISLAND,
- TAGGED,
+    UNPROVEN_ISLAND,
+    TAGGED,
     POSITION_UNKNOWN,
     ALREADY_IN_POSITION,
     DEVICE_RESERVED,
@@ -50,8 +50,12 @@ public enum OracleCode {
 
     Mode getDefaultMode() {
         return switch (this) {
-            case EARTH_BOUNDARY_LOAD, DISCONNECTOR_CHARGING, LOAD_INTERRUPTION, NETWORK_SPLIT, BYPASS_REMOVAL, UNPROVEN_ISLAND ->
-                Mode.OVERRIDABLE;
+            case EARTH_BOUNDARY_LOAD,
+                    DISCONNECTOR_CHARGING,
+                    LOAD_INTERRUPTION,
+                    NETWORK_SPLIT,
+                    BYPASS_REMOVAL,
+                    UNPROVEN_ISLAND -> Mode.OVERRIDABLE;
             case EARTH_SPREAD, UNDEFINED_AREA -> Mode.DO_NOT_CHECK;
             default -> Mode.LOCKED;
         };

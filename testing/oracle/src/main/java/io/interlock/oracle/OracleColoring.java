@@ -37,7 +37,7 @@ public final class OracleColoring {
             return new OracleColor(reachesEarth(node, certain) ? "UNDEFINED" : "ENERGIZED", true);
         }
         boolean mayRun = network.reachesNode(node, possible, Scope.CONDUCTING, network.followingNodes::contains);
- if (reachesVoltage(node, possible, certain) || (mayRun && reachesEarth(node, possible))) {
+        if (reachesVoltage(node, possible, certain) || (mayRun && reachesEarth(node, possible))) {
             return new OracleColor(reachesEarth(node, possible) ? "UNDEFINED" : "ENERGIZED", false);
         }
         if (reachesEarth(node, possible)) {

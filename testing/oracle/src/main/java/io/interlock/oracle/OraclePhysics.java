@@ -33,19 +33,29 @@ public final class OraclePhysics {
 
     private final OracleNetwork network;
     private final Set<String> closedSwitches;
+
+    /** The nodes of the grid-forming sources, and of the grid-following ones that run. */
+    private final Set<String> liveSourceNodes;
+
     private final @Nullable String stuckDisconnector;
     private final World world;
 
-    /** Creates a grid with every switch open. {@code stuckDisconnector} has stopped in mid-travel. */
+    /** Creates a grid with every switch open, and no grid-following source running. {@code stuckDisconnector} has stopped in mid-travel. */
     public OraclePhysics(ModelDefinition model, @Nullable String stuckDisconnector) {
-        this(new OracleNetwork(model), Set.of(), stuckDisconnector);
+        this(new OracleNetwork(model), Set.of(), Set.of(), stuckDisconnector);
     }
 
-    private OraclePhysics(OracleNetwork network, Set<String> closedSwitches, @Nullable String stuckDisconnector) {
+    private OraclePhysics(
+            OracleNetwork network,
+            Set<String> closedSwitches,
+            Set<String> runningNodes,
+            @Nullable String stuckDisconnector) {
         this.network = network;
         this.closedSwitches = closedSwitches;
         this.stuckDisconnector = stuckDisconnector;
         world = closedSwitches::contains;
+        liveSourceNodes = new HashSet<>(runningNodes);
+        liveSourceNodes.addAll(network.sourceNodes);
     }
 
     public boolean isClosed(String device) {
@@ -53,7 +63,20 @@ public final class OraclePhysics {
     }
 
     public boolean isLive(String node) {
+        return reachesAny(node, world, liveSourceNodes);
+    }
+
+    public boolean reachesFormingSource(String node) {
         return reachesAny(node, world, network.sourceNodes);
+    }
+
+    public boolean reachesLoad(String node) {
+        return reachesAny(node, world, network.loadNodes);
+    }
+
+    /** Returns this grid with just the grid-following sources at {@code runningNodes} running. */
+    public OraclePhysics withRunningSources(Set<String> runningNodes) {
+        return new OraclePhysics(network, closedSwitches, runningNodes, stuckDisconnector);
     }
 
     public OraclePhysics applyCommand(TestCommand command) {
@@ -63,7 +86,7 @@ public final class OraclePhysics {
         } else {
             closed.remove(command.device());
         }
-        return new OraclePhysics(network, closed, stuckDisconnector);
+        return new OraclePhysics(network, closed, liveSourceNodes, stuckDisconnector);
     }
 
     /** Returns the accidents that last as long as these positions do. */
@@ -125,16 +148,19 @@ public final class OraclePhysics {
         Set<String> infeeds = new HashSet<>(network.loadNodes);
         network.listNodes(start, World.ALL_OPEN, Scope.CONDUCTING).forEach(infeeds::remove);
         infeeds.addAll(network.sourceNodes);
+        infeeds.addAll(network.followingNodes);
         return !reachesAny(start, network.closeBreakers(world), infeeds);
     }
 
     private boolean carriesLoad(String disconnector) {
         World parted = world.withPosition(disconnector, false);
         List<String> ends = network.getTerminals(disconnector);
-        Predicate<String> hasSource = end -> reachesAny(end, parted, network.sourceNodes);
+        Predicate<String> hasSource = end -> reachesAny(end, parted, liveSourceNodes);
         return !network.reachesNode(ends.getFirst(), parted, Scope.SWITCHES_ONLY, ends.getLast()::equals)
                 && ends.stream().anyMatch(hasSource)
-                && ends.stream().allMatch(hasSource.or(end -> reachesAny(end, parted, network.loadNodes)));
+                && ends.stream()
+                        .allMatch(hasSource.or(end -> reachesAny(end, parted, network.loadNodes)
+                                || reachesAny(end, parted, network.followingNodes)));
     }
 
     private boolean reachesAny(String start, World positions, Set<String> targets) {

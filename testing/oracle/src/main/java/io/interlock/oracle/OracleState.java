@@ -37,7 +37,7 @@ public final class OracleState {
     final Set<String> heldNodes = new TreeSet<>();
     final Set<String> reclosingBreakers = new TreeSet<>();
     final Set<String> recentlyMovedSwitches = new TreeSet<>();
- final Set<String> portableEarthNodes = new TreeSet<>();
+    final Set<String> portableEarthNodes = new TreeSet<>();
     private final Map<OracleCode, Mode> modes = new EnumMap<>(OracleCode.class);
 
     public OracleState(ModelDefinition model) {
@@ -56,7 +56,7 @@ public final class OracleState {
         heldNodes.addAll(original.heldNodes);
         reclosingBreakers.addAll(original.reclosingBreakers);
         recentlyMovedSwitches.addAll(original.recentlyMovedSwitches);
- portableEarthNodes.addAll(original.portableEarthNodes);
+        portableEarthNodes.addAll(original.portableEarthNodes);
         modes.putAll(original.modes);
     }
 

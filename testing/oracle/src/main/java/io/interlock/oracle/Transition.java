@@ -56,7 +56,7 @@ final class Transition {
                 isEarthing && network.reachesNode(node, before, Scope.CONDUCTING, this::hasLiveSensor);
             case UNSYNCHRONIZED_PARALLEL -> isConnecting && !isSupervised && isBetweenIslands(before);
             case UNPROVEN_ISLAND -> isConnecting && !isSupervised && holdsForEitherSide(this::joinsUnprovenIsland);
- case DISCONNECTOR_UNDER_LOAD ->
+            case DISCONNECTOR_UNDER_LOAD ->
                 kind == SwitchKind.DISCONNECTOR && getDuty(command.device(), before) == Duty.LOAD;
             case DISCONNECTOR_CHARGING ->
                 kind == SwitchKind.DISCONNECTOR && getDuty(command.device(), before) == Duty.CHARGING;
@@ -106,7 +106,8 @@ final class Transition {
 
     /** Returns whether {@code node} has a grid-forming or running source, or a live sensor that no such source reaches. */
     boolean isSource(String node) {
-        return network.sourceNodes.contains(node) || isRunning(node)
+        return network.sourceNodes.contains(node)
+                || isRunning(node)
                 || (isSupply(node) && !network.reachesNode(node, before, Scope.CONDUCTING, this::isRunning));
     }
 
@@ -126,15 +127,23 @@ final class Transition {
     }
 
     private boolean isObserved(String node) {
-        World settled = device -> state.getReading(device) != OracleReading.INACTIVE && !state.recentlyMovedSwitches.contains(device) && before.isActive(device);
-        return network.reachesNode(node, settled, Scope.CONDUCTING, other -> !network.getSensors(other).isEmpty());
+        World settled = device -> state.getReading(device) != OracleReading.INACTIVE
+                && !state.recentlyMovedSwitches.contains(device)
+                && before.isActive(device);
+        return network.reachesNode(
+                node,
+                settled,
+                Scope.CONDUCTING,
+                other -> !network.getSensors(other).isEmpty());
     }
 
     private boolean touchesRecentOpening(String node) {
         return network.getEdges(node).stream()
                 .map(Edge::device)
-                .anyMatch(device -> device != null && !before.isActive(device)
-                        && (state.getReading(device) != OracleReading.INACTIVE || state.recentlyMovedSwitches.contains(device)));
+                .anyMatch(device -> device != null
+                        && !before.isActive(device)
+                        && (state.getReading(device) != OracleReading.INACTIVE
+                                || state.recentlyMovedSwitches.contains(device)));
     }
 
     /** Returns whether {@code node} has a grid-forming source, or a live sensor that no grid-forming source reaches. */
@@ -190,7 +199,9 @@ final class Transition {
 
     private boolean isIsolated(String node) {
         World world = network.closeBreakers(before);
-        return !reachesSupply(node, world) && !reachesUnheld(node, world, network.followingNodes) && !reachesSeparableLoad(node, world);
+        return !reachesSupply(node, world)
+                && !reachesUnheld(node, world, network.followingNodes)
+                && !reachesSeparableLoad(node, world);
     }
 
     private Set<String> listEarths(String start, World world) {
@@ -214,7 +225,9 @@ final class Transition {
     }
 
     private boolean reachesInfeed(String start, World world) {
-        return reachesAny(start, world, network.loadNodes) || reachesAny(start, world, network.followingNodes) || isEnergized(start, world);
+        return reachesAny(start, world, network.loadNodes)
+                || reachesAny(start, world, network.followingNodes)
+                || isEnergized(start, world);
     }
 
     private boolean reachesEarth(String start, World world, Scope scope, boolean mustReadClosed) {

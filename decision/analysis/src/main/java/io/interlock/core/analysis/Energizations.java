@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 
-/** Tells from positions and voltage sensors whether a node is live, dead or neither for certain. */
+/** Tells from positions and voltage sensors whether a node is live, dead or neither for certain. A source is grid-forming unless a name says otherwise. */
 final class Energizations {
     private final ComponentLabels certain;
     private final ComponentLabels possible;
@@ -23,6 +23,7 @@ final class Energizations {
     private final BitSet certainWithDeadSensor = new BitSet();
 
     private final BitSet possibleWithSource = new BitSet();
+    private final BitSet possibleWithFollowingSource = new BitSet();
     private final BitSet possibleWithPossiblyLiveSensor = new BitSet();
 
     Energizations(TopologyState topology) {
@@ -34,8 +35,12 @@ final class Energizations {
                 edge -> HoldBaseline.isReclosingEdge(topology, edge));
         for (ModelDefinition.Source source : model.getDefinition().sources()) {
             int node = model.getNodes().requireIndex(source.node());
-            certainWithSource.set(certain.getLabel(node));
-            possibleWithSource.set(possible.getLabel(node));
+            if (source.gridFollowing()) {
+                possibleWithFollowingSource.set(possible.getLabel(node));
+            } else {
+                certainWithSource.set(certain.getLabel(node));
+                possibleWithSource.set(possible.getLabel(node));
+            }
         }
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             Reading reading = topology.getReading(sensor);
@@ -60,6 +65,10 @@ final class Energizations {
 
     boolean mayReachSource(int node) {
         return possibleWithSource.get(possible.getLabel(node));
+    }
+
+    boolean mayReachFollowingSource(int node) {
+        return possibleWithFollowingSource.get(possible.getLabel(node));
     }
 
     /** Returns whether {@code node} certainly reaches a source or a live sensor. */
@@ -92,7 +101,9 @@ final class Energizations {
 
     /** Returns whether no unknown reading can hide a source or a back-feed. One dead sensor proves nothing, as it may have failed. */
     boolean isProvenDead(int node) {
-        return !mayReachSource(node) && !possibleWithPossiblyLiveSensor.get(possible.getLabel(node));
+        return !mayReachSource(node)
+                && !mayReachFollowingSource(node)
+                && !possibleWithPossiblyLiveSensor.get(possible.getLabel(node));
     }
 
     /** Returns whether {@code node} is not live, and either cannot reach a source or certainly reaches a dead sensor. */

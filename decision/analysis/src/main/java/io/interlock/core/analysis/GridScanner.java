@@ -379,7 +379,9 @@ public final class GridScanner {
         private boolean isContradicting(int sensor) {
             return switch (topology.getReading(sensor)) {
                 case DEAD -> grid.reachesSource(model.getNode1(sensor));
-                case LIVE -> !grid.mayReachSource(model.getNode1(sensor));
+                case LIVE ->
+                    !grid.mayReachSource(model.getNode1(sensor))
+                            && !grid.mayReachFollowingSource(model.getNode1(sensor));
                 default -> false;
             };
         }

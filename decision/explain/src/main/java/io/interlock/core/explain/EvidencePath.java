@@ -1,11 +1,10 @@
 package io.interlock.core.explain;
 
-import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.prover.search.Solution;
 import io.interlock.core.api.Reason.ElementType;
 import io.interlock.core.api.Reason.PathElement;
 import io.interlock.core.api.Reference;
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.SwitchMovement;
@@ -18,6 +17,7 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.search.PathFinder;
+import io.interlock.core.prover.search.Solution;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -108,8 +108,15 @@ final class EvidencePath {
                 .map(Formula.Literal::atom)
                 .toList();
         // The last path starts in the unobserved part of the island.
-        int node = state.getWorkspace().pathFinder().findPath(worlds, paths.getLast(), bound, Long.MAX_VALUE).endNode();
-        return endAtFeature(traceToNodes(View.CONDUCTING, IntList.of(node)), paths.getLast().frame(), node, Feature.FOLLOWING_SOURCE);
+        int node = state.getWorkspace()
+                .pathFinder()
+                .findPath(worlds, paths.getLast(), bound, Long.MAX_VALUE)
+                .endNode();
+        return endAtFeature(
+                traceToNodes(View.CONDUCTING, IntList.of(node)),
+                paths.getLast().frame(),
+                node,
+                Feature.FOLLOWING_SOURCE);
     }
 
     private PathFinder.@Nullable Result findShortPath(List<Atom> atoms) {
@@ -133,7 +140,8 @@ final class EvidencePath {
     private Evidence endAtFeature(Evidence evidence, Frame frame, int node, int features) {
         if (worlds.hasFeature(frame, node, features & (Feature.SOURCE | Feature.FOLLOWING_SOURCE), bound)) {
             boolean isFollowing = !worlds.hasFeature(frame, node, features & Feature.SOURCE, bound);
-            int source = model.getNodeSources(node).intStream()
+            int source = model.getNodeSources(node)
+                    .intStream()
                     .filter(index -> model.getDefinition().sources().get(index).gridFollowing() == isFollowing)
                     .findFirst()
                     .orElseThrow();
@@ -142,7 +150,8 @@ final class EvidencePath {
                     node,
                     ElementType.SOURCE,
                     model.getSources().getId(source),
-                    (isFollowing ? "grid-following source " : "source ") + model.getSources().getName(source));
+                    (isFollowing ? "grid-following source " : "source ")
+                            + model.getSources().getName(source));
         }
         if (worlds.hasFeature(frame, node, features & Feature.LOAD, bound)) {
             return endAtLoad(evidence, node, model.getNodeLoads(node).getInt(0));

@@ -15,7 +15,7 @@ public final class Hazards {
             case EARTH_BOUNDARY_LOAD -> "earth a load that can back-feed";
             case UNSYNCHRONIZED_PARALLEL -> "join two unsynchronized networks";
             case UNPROVEN_ISLAND -> "close onto a running island out of phase";
- case DISCONNECTOR_UNDER_LOAD -> "move a disconnector under load";
+            case DISCONNECTOR_UNDER_LOAD -> "move a disconnector under load";
             case DISCONNECTOR_IN_TRAVEL, BYPASS_REMOVAL -> "load a moving disconnector";
             case DISCONNECTOR_CHARGING -> "switch charging current";
             case LOAD_INTERRUPTION -> "interrupt supply";

@@ -15,7 +15,7 @@ enum MessageTemplate {
     VOLTAGE_PRESENT("{target} shows voltage on the section"),
     UNSYNCHRONIZED_PARALLEL("this would join two unsynchronized networks"),
     UNPROVEN_ISLAND("no sensor shows that {target} has stopped"),
- DISCONNECTOR_UNDER_LOAD("this would switch load current"),
+    DISCONNECTOR_UNDER_LOAD("this would switch load current"),
     DISCONNECTOR_IN_TRAVEL("this would load {target}, which may be moving"),
     DISCONNECTOR_CHARGING("this would switch a line's or transformer's charging current"),
     SERIES_BREAKER("{finding} through closed {target}"),
@@ -43,8 +43,8 @@ enum MessageTemplate {
     MAY_RECLOSE("The tripped {device} may reclose"),
     RECLOSED("the tripped {device} may reclose"),
     NOT_RECLOSED("the tripped {device} may be open"),
-    
- SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe, and it could {hazard}"),
+
+    SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe, and it could {hazard}"),
     BASIS("Permitted because {readings}{age}."),
     NO_RULE_VIOLATED("Permitted because no rule restricts this command here."),
     OVERRIDE_BASIS("Permitted only because override {override} waives {rules}."),

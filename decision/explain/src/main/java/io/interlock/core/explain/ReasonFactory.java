@@ -1,7 +1,5 @@
 package io.interlock.core.explain;
 
-import io.interlock.core.kernel.logic.SingleNodeGraph;
-import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +26,7 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
@@ -85,7 +84,7 @@ final class ReasonFactory {
             switch (claim.rule()) {
                 case UNDEFINED_AREA -> reasons.add(explainUndefinedArea(claim, mode));
                 case UNPROVEN_ISLAND -> reasons.add(explainUnprovenIsland(claim, mode));
- case TAGGED -> reasons.addAll(0, explainHolds(claim));
+                case TAGGED -> reasons.addAll(0, explainHolds(claim));
                 case BYPASS_REMOVAL, DISCONNECTOR_IN_TRAVEL -> reasons.addAll(explainDisconnectors(claim, mode));
                 default -> reasons.add(explainViolation(claim, mode));
             }
@@ -144,9 +143,12 @@ final class ReasonFactory {
                 UnprovenIslandRule.defineEvidentViolation(movement, scope),
                 Rules.getRule(claim.rule()).defineKnownViolation(movement, scope),
                 claim.formula())) {
-            Solution solution = formula.equals(claim.formula()) ? search.getSolution(claim) : search.solveFormula(formula, claim.facts());
+            Solution solution = formula.equals(claim.formula())
+                    ? search.getSolution(claim)
+                    : search.solveFormula(formula, claim.facts());
             if (search.preferIndependentWitness(formula, claim.facts(), solution) instanceof Solution.Witness witness) {
-                Dependency found = Dependency.analyzeViolation(formula, witness, claim.facts(), search, false).addOpenings(listOpenedSwitches(witness), claim.facts());
+                Dependency found = Dependency.analyzeViolation(formula, witness, claim.facts(), search, false)
+                        .addOpenings(listOpenedSwitches(witness), claim.facts());
                 if (dependency.isUndecided() || !found.dependsOnUnknown()) {
                     dependency = found;
                     evidence = new EvidencePath(state, movement, found).traceToUnobservedSource(witness);
@@ -156,13 +158,15 @@ final class ReasonFactory {
                 break;
             }
         }
-        return writer.createReason(claim.rule(), mode, dependency, new ViolationDetail(MessageTemplate.UNPROVEN_ISLAND, evidence));
+        return writer.createReason(
+                claim.rule(), mode, dependency, new ViolationDetail(MessageTemplate.UNPROVEN_ISLAND, evidence));
     }
 
     /** Lists the switches besides the commanded one that the frames of {@code witness} fix. */
     private IntList listOpenedSwitches(Solution.Witness witness) {
         return IntArrayList.toList(witness.literals().stream()
-                .mapToInt(literal -> requireNonNull(literal.atom().frame().positions()).device())
+                .mapToInt(literal ->
+                        requireNonNull(literal.atom().frame().positions()).device())
                 .filter(device -> device != movement.device())
                 .distinct());
     }

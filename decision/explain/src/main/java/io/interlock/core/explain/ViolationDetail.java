@@ -61,7 +61,7 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
     static ViolationDetail describeHazard(
             ReasonCode rule, TopologyState state, SwitchMovement movement, EvidencePath path, ReasonTexts texts) {
         GridModel model = state.getModel();
- int following = RuleScope.of(model).selectFollowingFeatures(Feature.FOLLOWING_SOURCE);
+        int following = RuleScope.of(model).selectFollowingFeatures(Feature.FOLLOWING_SOURCE);
         if (rule == ReasonCode.EARTH_NOT_ISOLATED && movement.isConnecting()) {
             return new ViolationDetail(
                     MessageTemplate.ISOLATION_REMOVED, path.traceToFeature(View.ISOLATION, Feature.EARTH));
@@ -85,14 +85,16 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
                         frame -> path.traceToFeature(
                                 frame,
                                 RuleScope.of(model).findBoundaryLoadNodes(movement.node1()),
-                                Feature.SOURCE | Feature.LOAD | following, Feature.VOLTAGE | following),
+                                Feature.SOURCE | Feature.LOAD | following,
+                                Feature.VOLTAGE | following),
                         device -> model.getSwitchKind(device) != SwitchKind.BREAKER,
                         texts);
             case DISCONNECTOR_UNDER_LOAD ->
                 new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.INFEED | following))
                         .withSeriesBreaker(model, movement, texts);
             case DISCONNECTOR_CHARGING ->
-                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE | following)).withSeriesBreaker(model, movement, texts);
+                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE | following))
+                        .withSeriesBreaker(model, movement, texts);
             case ENERGIZE_EARTHED -> new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.EARTH));
             case EARTH_SPREAD ->
                 new ViolationDetail(template, path.traceToFeature(View.WITHOUT_TRANSFORMERS, Feature.EARTH));

@@ -15,6 +15,7 @@ import static io.interlock.core.api.ReasonCode.NETWORK_SPLIT;
 import static io.interlock.core.api.ReasonCode.PERMIT_CONFLICT;
 import static io.interlock.core.api.ReasonCode.POSITION_UNKNOWN;
 import static io.interlock.core.api.ReasonCode.UNDEFINED_AREA;
+import static io.interlock.core.api.ReasonCode.UNPROVEN_ISLAND;
 import static io.interlock.core.api.ReasonCode.UNSYNCHRONIZED_PARALLEL;
 import static io.interlock.core.api.ReasonCode.VOLTAGE_PRESENT;
 import static io.interlock.core.model.Position.CLOSED;
@@ -468,6 +469,92 @@ abstract class AbstractRuleTest {
                 .recordTrip("X");
 
         assertCodes(openDevice("Q2"), PERMIT_CONFLICT);
+    }
+
+    @Test
+    void needsASensorOrASynchronizerToCloseOntoAGridFollowingSourceWithALoad() {
+        buildWindStation();
+        assertCodes(closeDevice("A"), UNPROVEN_ISLAND);
+        assertCodes(new TestCommand("A", true, true));
+        scenario.setReading("S", Reading.CLOSED);
+        assertCodes(closeDevice("A"));
+        scenario.setReading("V", Reading.LIVE);
+        assertCodes(closeDevice("A"), UNSYNCHRONIZED_PARALLEL);
+    }
+
+    @Test
+    void trustsNoSensorBehindARecentlyClosedSwitch() {
+        buildWindStation();
+        scenario.setReading("S", Reading.CLOSED).setRecentlyMoved("S", true);
+        assertCodes(closeDevice("A"), UNPROVEN_ISLAND);
+        scenario.setRecentlyMoved("S", false);
+        assertCodes(closeDevice("A"));
+    }
+
+    @Test
+    void waitsForAGridFollowingSourceWithoutALoadToStop() {
+        buildWindStation();
+        scenario.setReading("B", Reading.OPEN).setRecentlyMoved("B", true);
+        assertCodes(closeDevice("A"), UNPROVEN_ISLAND);
+        scenario.setRecentlyMoved("B", false);
+        assertCodes(closeDevice("A"));
+        scenario.setReading("B", Reading.BAD_QUALITY);
+        assertCodes(closeDevice("A"), UNPROVEN_ISLAND);
+    }
+
+    @Test
+    void ignoresAnUnknownSwitchThatWouldDisconnectTheGridFollowingSource() {
+        buildWindStation();
+        scenario.setReading("B", Reading.OPEN).setReading("W", Reading.BAD_QUALITY);
+        assertCodes(closeDevice("A"));
+    }
+
+    @Test
+    void protectsACloseFromAMovementInItsIsland() {
+        buildWindStation();
+        scenario.setReading("B", Reading.OPEN).addPermit(closeDevice("A"), Phase.DISPATCHED);
+        assertCodes(closeDevice("B"), PERMIT_CONFLICT);
+        assertCodes(openDevice("W"));
+    }
+
+    @Test
+    void earthsBesideAGridFollowingSourceOnlyOnceThatIsIsolated() {
+        buildWindStation();
+        scenario.setReading("B", Reading.OPEN);
+        assertCodes(closeDevice("E"), EARTH_ENERGIZED, EARTH_NOT_ISOLATED);
+        scenario.setReading("W", Reading.OPEN);
+        assertCodes(closeDevice("E"), EARTH_NOT_ISOLATED);
+        scenario.setReading("QW", Reading.OPEN).setReading("QA", Reading.OPEN);
+        assertCodes(closeDevice("E"));
+    }
+
+    @Test
+    void countsNoGridFollowingSourceAsASupply() {
+        buildWindStation();
+        scenario.setReading("A", Reading.CLOSED);
+        assertCodes(openDevice("A"), LOAD_INTERRUPTION);
+        assertCodes(openDevice("W"));
+    }
+
+    /**
+     * <pre>
+     * G --/QA/--[A]-- bus (E) -+-[W]--/QW/-- F (grid-following)
+     *                          +-(B)-- D
+     *                          +-(S)-- V
+     * </pre>
+     */
+    private void buildWindStation() {
+        buildScenario(builder.addSource("G", "g")
+                .addDisconnector("QA", "g", "bay", CLOSED)
+                .addSynchroCheckBreaker("A", "bay", "bus", OPEN)
+                .addEarthingSwitch("E", "bus", OPEN)
+                .addBreaker("W", "bus", "w", CLOSED)
+                .addDisconnector("QW", "w", "farm", CLOSED)
+                .addFollowingSource("F", "farm")
+                .addLoadBreakSwitch("B", "bus", "load", CLOSED)
+                .addLoad("D", "load")
+                .addLoadBreakSwitch("S", "bus", "spur", OPEN)
+                .addSensor("V", "spur"));
     }
 
     // G -- g --[A]-- === --/Q9/-- bay --[B]-- D

@@ -58,7 +58,11 @@ class PhysicalHistoryTest {
     private static Map<Accident, Long> countAccidents(Decider decider) {
         boolean needsTrips =
                 decider == Decider.IGNORES_TRIPS_AFTER_A_DISPATCH || decider == Decider.IGNORES_AUTO_RECLOSE;
-        long firstSeed = needsTrips ? RandomScenario.FIRST_STORM_SEED : 0;
+        boolean needsFollowingSources =
+                decider == Decider.IGNORES_UNPROVEN_ISLAND || decider == Decider.IGNORES_RECENT_MOVEMENTS;
+        long firstSeed = needsFollowingSources
+                ? RandomScenario.FIRST_FOLLOWING_SEED
+                : needsTrips ? RandomScenario.FIRST_STORM_SEED : 0;
         return LongStream.range(firstSeed, firstSeed + CONTROL_SEED_COUNT)
                 .parallel()
                 .boxed()

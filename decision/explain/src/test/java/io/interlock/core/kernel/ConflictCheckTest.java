@@ -272,7 +272,7 @@ class ConflictCheckTest {
         List<Claim> conflicts = new ConflictCheck(rules, new RecloseCheck(rules), index).findConflicts();
         for (int device : state.listOutstandingDevices()) {
             ExposureTable table = ExposureTable.of(state.getModel(), movement.isClose());
- for (Obligation obligation : index.listObligations(device, table, table.getGroups(movement))) {
+            for (Obligation obligation : index.listObligations(device, table, table.getGroups(movement))) {
                 Claim unmoved =
                         obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(new Facts(state)));
                 if (obligation.category().getCondition(movement.isClose(), movement.isOpening()) == Condition.ALWAYS

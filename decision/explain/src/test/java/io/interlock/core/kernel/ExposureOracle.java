@@ -56,9 +56,10 @@ final class ExposureOracle {
                     && isNearSide(world, open, exposure, side1);
         }
         if (exposure.extent() == Exposure.Extent.ADJACENT) {
- return isNearSide(world, open, exposure, side1) || isNearSide(world, open, exposure, listComponent(world, open, command.node2()));
-}
-if (side1.contains(command.node2())
+            return isNearSide(world, open, exposure, side1)
+                    || isNearSide(world, open, exposure, listComponent(world, open, command.node2()));
+        }
+        if (side1.contains(command.node2())
                 || !listComponent(world, open.withPosition(command.device(), true), command.node1())
                         .contains(command.node2())) {
             return false;
@@ -140,7 +141,8 @@ if (side1.contains(command.node2())
         WorldSet world = new WorldSet(facts);
         return IntStream.of(model.getNode1(disconnector), model.getNode2(disconnector))
                 .mapToObj(node -> listComponent(world, widest, node))
-                .allMatch(nodes -> nodes.size() > 1 || hasFeature(world, widest, nodes, Feature.INFEED | Feature.FOLLOWING_SOURCE));
+                .allMatch(nodes -> nodes.size() > 1
+                        || hasFeature(world, widest, nodes, Feature.INFEED | Feature.FOLLOWING_SOURCE));
     }
 
     private boolean hasTerminal(IntList nodes) {

@@ -63,10 +63,12 @@ class ExposureRowsTest {
                 .distinct()
                 .toList();
         GridModel model = createEarthedPair(true).scenario().getModel();
-        assertThat(soleExposures).hasSameElementsAs(Stream.of(ExposureTable.of(model, true), ExposureTable.of(model, false))
-                .flatMap(table -> Arrays.stream(Category.Condition.values())
-                        .flatMap(condition -> streamGroups(table, table.getGroups(condition)).mapToObj(table::getExposure)))
-                .toList());
+        assertThat(soleExposures)
+                .hasSameElementsAs(Stream.of(ExposureTable.of(model, true), ExposureTable.of(model, false))
+                        .flatMap(table -> Arrays.stream(Category.Condition.values())
+                                .flatMap(condition -> streamGroups(table, table.getGroups(condition))
+                                        .mapToObj(table::getExposure)))
+                        .toList());
     }
 
     @Test
@@ -209,8 +211,8 @@ class ExposureRowsTest {
             Obligation obligation = new Obligation(
                     scenario.getState().getOutstanding(permitted.device()).getFirst(), permitted, category, 0);
             ExposureOracle oracle = createOracle();
-            long[] groups =
-                    streamGroups(getTable(), getTable().getGroups(getMovement(command))).toArray();
+            long[] groups = streamGroups(getTable(), getTable().getGroups(getMovement(command)))
+                    .toArray();
             int exposedCount = 0;
             for (long group : groups) {
                 Exposure exposure = getTable().getExposure(group);
@@ -235,7 +237,8 @@ class ExposureRowsTest {
             Gain gain = new Gain(getMovement(command));
             List<Obligation> obligations = new PermitIndex(
                             scenario.getState(), RuleModes.DEFAULTS, new SweepingSupportCache(scenario.getState()))
-                    .listObligations(getMovement(permit).device(), getTable(), getTable().getGroups(gain.movement()));
+                    .listObligations(
+                            getMovement(permit).device(), getTable(), getTable().getGroups(gain.movement()));
             obligations.removeIf(obligation -> {
                 Claim claim = obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(getFacts()));
                 return search.solveFormula(gain.deriveFormula(claim.formula()), claim.facts())
@@ -266,10 +269,10 @@ class ExposureRowsTest {
         }
 
         private ExposureTable getTable() {
- return ExposureTable.of(scenario.getModel(), command.isClose());
-}
+            return ExposureTable.of(scenario.getModel(), command.isClose());
+        }
 
-private Facts getFacts() {
+        private Facts getFacts() {
             return new Facts(scenario.getState());
         }
 

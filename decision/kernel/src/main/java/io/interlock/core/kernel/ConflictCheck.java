@@ -1,6 +1,5 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
@@ -23,6 +22,7 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
@@ -58,7 +58,7 @@ final class ConflictCheck {
     private final SwitchMovement movement;
     private final ClaimChecker checker;
     private final PermitIndex index;
- private final ExposureTable table;
+    private final ExposureTable table;
 
     private final RecloseCheck reclose;
     private final ExposedRegions regions;
@@ -75,7 +75,7 @@ final class ConflictCheck {
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
- table = ExposureTable.of(rules.facts().getModel(), movement.isClose());
+        table = ExposureTable.of(rules.facts().getModel(), movement.isClose());
         regions = new ExposedRegions(movement, rules.facts(), checker);
     }
 
@@ -216,7 +216,7 @@ final class ConflictCheck {
                 switchyard.withMode(Mode.POSSIBLE).connects(movement.node1(), movement.node2()),
                 not(switchyard.withMode(Mode.CERTAIN).connects(movement.node1(), movement.node2())));
         int source = RuleScope.of(rules.facts().getModel()).addFollowingSources(SOURCE);
- Formula leavesSensor = movement.matchEitherSide((near, far) ->
+        Formula leavesSensor = movement.matchEitherSide((near, far) ->
                 allOf(not(after.reaches(near, source)), after.reaches(near, LIVE_SENSOR), after.reaches(far, source)));
         return checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), reclose.getWidestFacts());
     }
@@ -244,7 +244,13 @@ final class ConflictCheck {
             return checker.isProven(passes) || checker.isProven(failsAlready) ? null : passes;
         }
         Claim claim = unmoved.rule() == ReasonCode.UNPROVEN_ISLAND
-                ? new Claim(Kind.NO_CONFLICT, unmoved.rule(), obligation.permit(), moved, UnprovenIslandRule.defineConflict(obligation.movement(), movement, RuleScope.of(view.getModel())))
+                ? new Claim(
+                        Kind.NO_CONFLICT,
+                        unmoved.rule(),
+                        obligation.permit(),
+                        moved,
+                        UnprovenIslandRule.defineConflict(
+                                obligation.movement(), movement, RuleScope.of(view.getModel())))
                 : unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
         boolean isSafe = claim.formula().isConstant(false)
                 || passesHoldsAfterOpening(obligation, view)

@@ -41,7 +41,7 @@ final class ExposedRegions {
     private static final int RADIAL_LIMIT_DIVISOR = 4;
 
     private final SwitchMovement movement;
- private final ExposureTable table;
+    private final ExposureTable table;
     private final Facts facts;
     private final WorldSet worlds;
     private final ClaimChecker checker;
@@ -75,8 +75,8 @@ final class ExposedRegions {
         this.facts = facts;
         this.checker = checker;
         table = ExposureTable.of(facts.getModel(), movement.isClose());
- worlds = new WorldSet(facts);
- open = Frame.CONDUCTING.withPosition(movement.device(), false);
+        worlds = new WorldSet(facts);
+        open = Frame.CONDUCTING.withPosition(movement.device(), false);
         coarseRegions = new CoarseRegions(movement, worlds, checker.traversal());
         longLimit = checker.traversal().getGraphs().getNodeStepLimit();
         // A small network needs no lemma, but only there can a test compare it with an exhaustive oracle.
@@ -107,7 +107,8 @@ final class ExposedRegions {
                     || addSide(exposure, movement.node1(), IdIndex.ABSENT, isUnlimited, points);
         }
         if (exposure.extent() == Extent.ADJACENT) {
-            return addReachedPoints(open, movement.getTerminals(), new Barrier(exposure.lacking()), isUnlimited, points);
+            return addReachedPoints(
+                    open, movement.getTerminals(), new Barrier(exposure.lacking()), isUnlimited, points);
         }
         // A bypass and two energized sides are the same with the terminals exchanged.
         boolean isSymmetric = exposure.spansBothSides() && exposure.lacking() == NONE;
@@ -182,7 +183,8 @@ final class ExposedRegions {
     }
 
     /** Adds the points that {@code starts} reach without {@code barrier}, or returns false. */
-    private boolean addReachedPoints(Frame frame, IntList starts, Barrier barrier, boolean isUnlimited, IntCollection points) {
+    private boolean addReachedPoints(
+            Frame frame, IntList starts, Barrier barrier, boolean isUnlimited, IntCollection points) {
         if (addRegion(searchRegion(frame, starts, barrier, longLimit), points)) {
             return true;
         } else if (isUnlimited) {

@@ -1,9 +1,5 @@
 package io.interlock.core.kernel;
 
-import static io.interlock.core.kernel.network.Feature.POSSIBLE_OPENING;
-import static io.interlock.core.kernel.network.Feature.RECENT_OPENING;
-import static io.interlock.core.kernel.network.Feature.UNHELD_FOLLOWING_SOURCE;
-import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.logic.View.CONDUCTING;
@@ -13,13 +9,17 @@ import static io.interlock.core.kernel.logic.View.SYNCHRONOUS;
 import static io.interlock.core.kernel.logic.View.WITHOUT_BREAKERS;
 import static io.interlock.core.kernel.network.Feature.BRANCH;
 import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
 import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.INFEED;
 import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.NONE;
+import static io.interlock.core.kernel.network.Feature.POSSIBLE_OPENING;
+import static io.interlock.core.kernel.network.Feature.RECENT_OPENING;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static io.interlock.core.kernel.network.Feature.UNHELD_FOLLOWING_SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
@@ -78,7 +78,8 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
      * a side that must have a source may have one instead, and a side that lacks both sources and loads lacks it too.
      */
     Exposure addFollowingSources() {
-        int furtherLacking = ((lacking & LOAD) == 0 ? NONE : FOLLOWING_SOURCE) | (isZone() ? UNHELD_FOLLOWING_SOURCE : NONE);
+        int furtherLacking =
+                ((lacking & LOAD) == 0 ? NONE : FOLLOWING_SOURCE) | (isZone() ? UNHELD_FOLLOWING_SOURCE : NONE);
         boolean maySupply = (supplied & SOURCE) != 0 && view != SYNCHRONOUS;
         return new Exposure(view, lacking | furtherLacking, supplied | (maySupply ? FOLLOWING_SOURCE : NONE), extent);
     }
@@ -119,7 +120,14 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
             // A side without a source has no edge to an external network.
             case EARTH_ENERGIZED, UNSYNCHRONIZED_PARALLEL -> List.of(voltage);
             case VOLTAGE_PRESENT -> List.of(new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
-            case UNPROVEN_ISLAND -> List.of(voltage, new Exposure(CONDUCTING, SOURCE, FOLLOWING_SOURCE | LOAD | RECENT_OPENING | POSSIBLE_OPENING, Extent.BOTH_LACKING));
+            case UNPROVEN_ISLAND ->
+                List.of(
+                        voltage,
+                        new Exposure(
+                                CONDUCTING,
+                                SOURCE,
+                                FOLLOWING_SOURCE | LOAD | RECENT_OPENING | POSSIBLE_OPENING,
+                                Extent.BOTH_LACKING));
             case ENERGIZE_EARTHED -> List.of(voltage, earth, island, new Exposure(WITHOUT_BREAKERS, NONE, EARTH));
             case EARTH_NOT_ISOLATED ->
                 category.kind() == SwitchKind.EARTHING_SWITCH

@@ -1,8 +1,8 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.api.ReasonCode;
 import static io.interlock.core.kernel.network.Feature.NONE;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
@@ -27,7 +27,10 @@ final class ExposureTable {
     private static final int OPENING = 2;
 
     private static final List<ExposureTable> TABLES = List.of(
-            new ExposureTable(false, false), new ExposureTable(true, false), new ExposureTable(false, true), new ExposureTable(true, true));
+            new ExposureTable(false, false),
+            new ExposureTable(true, false),
+            new ExposureTable(false, true),
+            new ExposureTable(true, true));
 
     /** The groups that often have no bounded region: what an open device disconnects can be anywhere in a silent area. */
     final long indexedGroups;
@@ -57,10 +60,13 @@ final class ExposureTable {
         this.hasFollowingSources = hasFollowingSources;
         rows = Category.listAll().stream()
                 .filter(category -> hasFollowingSources || category.rule() != ReasonCode.UNPROVEN_ISLAND)
-                .map(category -> new Row(category, addGroups(category, CLOSE) | addGroups(category, OPEN) | addGroups(category, OPENING)))
+                .map(category -> new Row(
+                        category,
+                        addGroups(category, CLOSE) | addGroups(category, OPEN) | addGroups(category, OPENING)))
                 .toList();
         indexedGroups = groups.stream()
-                .filter(group -> group.exposure == null || (group.commandKind != CLOSE && group.exposure.supplied() != NONE))
+                .filter(group ->
+                        group.exposure == null || (group.commandKind != CLOSE && group.exposure.supplied() != NONE))
                 .mapToLong(group -> 1L << groups.indexOf(group))
                 .sum();
         tripGroups = rows.stream()
@@ -84,7 +90,8 @@ final class ExposureTable {
     }
 
     /** {@code group} is a mask with one bit. */
-    @Nullable Exposure getExposure(long group) {
+    @Nullable
+    Exposure getExposure(long group) {
         return groups.get(Long.numberOfTrailingZeros(group)).exposure;
     }
 
@@ -109,7 +116,8 @@ final class ExposureTable {
                 : commandKind == CLOSE ? Exposure.listForClose(category) : Exposure.listForOpen(category);
         long mask = 0;
         for (Exposure exposure : exposures == null ? Collections.<Exposure>singletonList(null) : exposures) {
-            Group group = new Group(commandKind, exposure != null && hasFollowingSources ? exposure.addFollowingSources() : exposure);
+            Group group = new Group(
+                    commandKind, exposure != null && hasFollowingSources ? exposure.addFollowingSources() : exposure);
             if (!groups.contains(group) && isForCloses == (commandKind == CLOSE)) {
                 groups.add(group);
             }

@@ -43,8 +43,8 @@ final class PermitIndex {
     private final NetworkState state;
     private final Facts current;
 
-/** The table that has all indexed groups. */
- private final ExposureTable table;
+    /** The table that has all indexed groups. */
+    private final ExposureTable table;
 
     private final Int2ObjectMap<IntList> blocksByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<IntList> devicesByBlock = new Int2ObjectOpenHashMap<>();
@@ -65,7 +65,7 @@ final class PermitIndex {
         this.modes = modes;
         this.cache = cache;
         current = new Facts(state);
- table = ExposureTable.of(state.getModel(), false);
+        table = ExposureTable.of(state.getModel(), false);
     }
 
     /** Applies all changes of the state before anything that may throw, renews a few proofs, and returns whether more await that. */
@@ -133,11 +133,12 @@ final class PermitIndex {
     }
 
     /** Lists the obligations of the permits of {@code device} that are in one of the groups {@code groupMask} of {@code rowTable}. */
- List<Obligation> listObligations(int device, ExposureTable rowTable, long groupMask) {
+    List<Obligation> listObligations(int device, ExposureTable rowTable, long groupMask) {
         List<Obligation> obligations = new ArrayList<>();
         for (OutstandingCommand permit : state.getOutstanding(device)) {
             SwitchMovement movement = SwitchMovement.of(state.getModel(), permit.command());
-            int type = (rowTable.isForCloses ? 1 << 16 : 0) | (movement.kind().ordinal() << 8)
+            int type = (rowTable.isForCloses ? 1 << 16 : 0)
+                    | (movement.kind().ordinal() << 8)
                     | (permit.phase().ordinal() << 3)
                     | (movement.isSupervised() ? 4 : 0)
                     | (permit.command().synchronize() ? 2 : 0)

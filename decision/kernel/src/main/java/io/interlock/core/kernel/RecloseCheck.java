@@ -86,7 +86,8 @@ final class RecloseCheck {
                 ? request.waivers().getOrDefault(RULE, IntSet.of())
                 : IntSet.of();
         IntSet devices = new IntRBTreeSet();
-        LOADING_EXPOSURES.forEach(exposure -> devices.addAll(listDevices(facts.getModel().hasFollowingSources() ? exposure.addFollowingSources() : exposure)));
+        LOADING_EXPOSURES.forEach(exposure -> devices.addAll(
+                listDevices(facts.getModel().hasFollowingSources() ? exposure.addFollowingSources() : exposure)));
         return devices.intStream()
                 .filter(device -> !waivedDevices.contains(device) && facts.hasAnyFlag(device, Status.UNKNOWN))
                 .mapToObj(facts.state()::getOutstanding)

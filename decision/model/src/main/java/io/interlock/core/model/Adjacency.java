@@ -53,8 +53,9 @@ public final class Adjacency {
     private int[] computeSourceDistances(ModelDefinition definition, IdIndex nodes) {
         int[] sourceDistances = new int[nodes.size()];
         Arrays.fill(sourceDistances, Integer.MAX_VALUE);
-        IntArrayList queue =
-                IntArrayList.toList(definition.sources().stream().filter(source -> !source.gridFollowing()).mapToInt(source -> nodes.findIndex(source.node())));
+        IntArrayList queue = IntArrayList.toList(definition.sources().stream()
+                .filter(source -> !source.gridFollowing())
+                .mapToInt(source -> nodes.findIndex(source.node())));
         queue.forEach(node -> sourceDistances[node] = 0);
         for (int head = 0; head < queue.size(); head++) {
             int node = queue.getInt(head);

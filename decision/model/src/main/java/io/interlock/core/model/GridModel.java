@@ -1,6 +1,5 @@
 package io.interlock.core.model;
 
-import java.util.BitSet;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Switch;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,10 @@ public final class GridModel {
                 nodes.size(),
                 sources.size(),
                 source -> nodes.findIndex(definition.sources().get(source).node()));
-        definition.sources().forEach(source -> (source.gridFollowing() ? followingSourceNodes : formingSourceNodes).set(nodes.findIndex(source.node())));
+        definition
+                .sources()
+                .forEach(source -> (source.gridFollowing() ? followingSourceNodes : formingSourceNodes)
+                        .set(nodes.findIndex(source.node())));
     }
 
     private IdIndex indexPoints() {

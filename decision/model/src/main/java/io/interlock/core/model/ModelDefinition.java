@@ -105,8 +105,14 @@ public record ModelDefinition(
      *
      * @param gridFollowing whether it normally stops after losing the grid, like a wind or solar farm. Any other always counts as live
      */
-    public record Source(String id, @Nullable String name, String node, @Nullable String externalNetwork,
-            @SinceLevel(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gridFollowing) {
+    public record Source(
+            String id,
+            @Nullable String name,
+            String node,
+            @Nullable String externalNetwork,
+
+            @SinceLevel(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean gridFollowing) {
         public Source(String id, @Nullable String name, String node, @Nullable String externalNetwork) {
             this(id, name, node, externalNetwork, false);
         }

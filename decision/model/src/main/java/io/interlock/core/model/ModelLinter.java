@@ -27,7 +27,12 @@ final class ModelLinter {
     private void checkModel() {
         ModelDefinition definition = model.getDefinition();
         if (definition.sources().stream().allMatch(Source::gridFollowing)) {
-            warnings.add(new ModelWarning(Code.NO_SOURCE, "", definition.sources().isEmpty() ? "the model has no source" : "the model has only grid-following sources"));
+            warnings.add(new ModelWarning(
+                    Code.NO_SOURCE,
+                    "",
+                    definition.sources().isEmpty()
+                            ? "the model has no source"
+                            : "the model has only grid-following sources"));
         }
         if (definition.switches().stream().noneMatch(device -> device.kind() == SwitchKind.EARTHING_SWITCH)) {
             warnings.add(new ModelWarning(
@@ -73,7 +78,8 @@ final class ModelLinter {
                     Code.SOURCE_WITHOUT_SWITCH,
                     "source",
                     source.id(),
-                    "has no switch of its own, so node '" + source.node() + (source.gridFollowing() ? "' can never be earthed" : "' always counts as energized"));
+                    "has no switch of its own, so node '" + source.node()
+                            + (source.gridFollowing() ? "' can never be earthed" : "' always counts as energized"));
         }
     }
 

@@ -104,7 +104,10 @@ final class ModelValidator {
                 // A blank name would declare unrelated sources synchronous.
                 addError(element, "externalNetwork is blank; name the network or omit the field");
             } else if (source.externalNetwork() != null && source.gridFollowing()) {
-                addError(element, "a gridFollowing source must not have externalNetwork, but it is " + quoteText(source.externalNetwork()));
+                addError(
+                        element,
+                        "a gridFollowing source must not have externalNetwork, but it is "
+                                + quoteText(source.externalNetwork()));
             }
         }
         Set<String> loadIds = new HashSet<>();

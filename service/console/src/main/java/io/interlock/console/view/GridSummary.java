@@ -52,7 +52,7 @@ final class GridSummary {
         }
         BitSet componentsWithSource = new BitSet();
         IntStream.range(0, model.getNodes().size())
-                .filter(node -> !model.getNodeSources(node).isEmpty())
+                .filter(model::hasFormingSource)
                 .forEach(node -> componentsWithSource.set(components.getLabel(node)));
         sourceStubs.or(componentsWithSource);
         Arrays.stream(index.outletNodes).forEach(node -> sourceStubs.clear(components.getLabel(node)));

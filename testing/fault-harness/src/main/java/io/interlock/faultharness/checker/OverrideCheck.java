@@ -16,7 +16,8 @@ record OverrideCheck(RunHistory run, Report report) {
             "LOAD_INTERRUPTION",
             "NETWORK_SPLIT",
             "BYPASS_REMOVAL",
-            "WITHDRAWN_CIRCUIT");
+            "WITHDRAWN_CIRCUIT",
+            "UNPROVEN_ISLAND");
 
     /** {@code approvalNs} is the time of the first attempt to approve by a user other than the requester. */
     private record Grant(RecordedDecision refusal, long approvalNs) {

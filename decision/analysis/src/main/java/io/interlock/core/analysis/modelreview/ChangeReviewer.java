@@ -81,6 +81,12 @@ final class ChangeReviewer {
                         "source",
                         source.id(),
                         "no longer feeds node '" + source.node() + "'");
+            } else if (node != IdIndex.ABSENT && !source.gridFollowing() && !after.hasFormingSource(node)) {
+                addFinding(
+                        FindingType.SOURCE_MARKED_GRID_FOLLOWING,
+                        "source",
+                        source.id(),
+                        "no longer forms the grid at node '" + source.node() + "'");
             }
         }
         for (Load load : before.getDefinition().loads()) {

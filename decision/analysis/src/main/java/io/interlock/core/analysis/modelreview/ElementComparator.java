@@ -62,7 +62,8 @@ final class ElementComparator<T> {
                 new ElementComparator<>("source", ModelDefinition::sources, Source::id)
                         .addField("name", Source::name)
                         .addField("node", Source::node)
-                        .addField("externalNetwork", Source::externalNetwork),
+                        .addField("externalNetwork", Source::externalNetwork)
+                        .addField("gridFollowing", Source::gridFollowing),
                 new ElementComparator<>("load", ModelDefinition::loads, Load::id)
                         .addField("name", Load::name)
                         .addField("node", Load::node)

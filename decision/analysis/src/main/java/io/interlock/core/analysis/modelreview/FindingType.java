@@ -11,6 +11,8 @@ enum FindingType {
     INFEED_REMOVED("Confirm that nothing can feed or back-feed the old node. Otherwise it can be earthed while live."),
     SWITCH_KIND_CHANGED("Confirm the kind. It decides whether the device may break load and whether it isolates."),
     SYNCHRONISM_ASSUMED("Confirm the setting. It permits closes that UNSYNCHRONIZED_PARALLEL refused before."),
+    SOURCE_MARKED_GRID_FOLLOWING(
+            "Confirm that the source cannot form an island. UNSYNCHRONIZED_PARALLEL and LOAD_INTERRUPTION will ignore it."),
     AUTO_RECLOSE_SHORTENED("Confirm the setting. No check anticipates a reclose after that time."),
     POINT_UNKNOWN_UNTIL_REPORTED(
             "Configure the station to report this point. Commands that depend on it are refused until then."),

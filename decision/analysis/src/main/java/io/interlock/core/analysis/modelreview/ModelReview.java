@@ -62,7 +62,11 @@ public record ModelReview(
     }
 
     private static void checkSwitchKinds(ModelDefinition definition, List<Finding> findings) {
-        if (definition.sources().size() > 1 && definition.switches().stream().noneMatch(Switch::synchroCheck)) {
+        if (definition.sources().stream()
+                                .filter(source -> !source.gridFollowing())
+                                .count()
+                        > 1
+                && definition.switches().stream().noneMatch(Switch::synchroCheck)) {
             findings.add(FindingType.NO_SYNCHRO_CHECK.createFinding(
                     "", "no breaker has synchroCheck, so a separated generator or island cannot be reconnected"));
         }

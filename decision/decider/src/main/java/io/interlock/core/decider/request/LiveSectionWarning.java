@@ -15,7 +15,7 @@ final class LiveSectionWarning {
     /** Bounds the work on the state thread. A live section nearly always has a source or a live sensor much closer. */
     private static final int MAX_VISITED_NODES = 2_000;
 
-    /** The switches that count as closed. Each value includes those of the previous one. */
+    /** The switches that count as closed. Each value includes those of the previous one, and all but the first count grid-following sources. */
     private enum Assumption {
         AS_READ,
         UNKNOWN_CLOSED,
@@ -54,7 +54,8 @@ final class LiveSectionWarning {
             if (index == MAX_VISITED_NODES) {
                 return assumption != Assumption.AS_READ;
             }
-            if (!model.getNodeSources(node).isEmpty()
+            if (model.hasFormingSource(node)
+                    || (assumption != Assumption.AS_READ && model.hasFollowingSource(node))
                     || model.getShuntPoints(node)
                             .intStream()
                             .anyMatch(point ->

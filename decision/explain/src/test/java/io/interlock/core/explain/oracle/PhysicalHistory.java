@@ -35,7 +35,8 @@ import java.util.stream.Stream;
  * The sequence follows one order of movements, but after each dispatch every order is judged.
  *
  * <p>A seed from {@link RandomScenario#FIRST_STORM_SEED} on adds trips, recloses, overdue commands, overrides and a sensor
- * that always reads dead.
+ * that always reads dead. One from {@link RandomScenario#FIRST_FOLLOWING_SEED} on adds grid-following sources, and a clock of whole
+ * seconds: every point is reported within 2 s, and a source without the grid or a load runs for up to 2 s.
  */
 public final class PhysicalHistory {
     /** Who accepts commands. Except for the first two, it is the evaluator with a planted defect. */
@@ -48,7 +49,9 @@ public final class PhysicalHistory {
         SKIPS_DISPATCH_CHECK,
         IGNORES_DISPATCHED_COMMANDS,
         IGNORES_TRIPS_AFTER_A_DISPATCH,
-        IGNORES_AUTO_RECLOSE
+        IGNORES_AUTO_RECLOSE,
+        IGNORES_UNPROVEN_ISLAND,
+        IGNORES_RECENT_MOVEMENTS
     }
 
     private static final int EVENT_COUNT = 150;
@@ -89,6 +92,13 @@ public final class PhysicalHistory {
     private final Map<TestCommand, List<TestCommand>> unmodeledRecloses = new HashMap<>();
 
     private final Set<TestCommand> overdue = new HashSet<>();
+    /** For the node of each running grid-following source, the seconds that it has had neither the grid nor a load. */
+    private final Map<String, Integer> idleSecondsByNode = new HashMap<>();
+
+    /** For each recently moved switch, the second in which its reading changed. */
+    private final Map<String, Integer> movementSecondByDevice = new HashMap<>();
+
+    private int second;
     private final boolean isStorm;
     private final int failedSensor;
     private OraclePhysics grid;
@@ -112,11 +122,14 @@ public final class PhysicalHistory {
                 .toList();
         hasSilence = random.nextBoolean();
         grid = new OraclePhysics(definition, stuckDisconnector);
-        isStorm = seed >= RandomScenario.FIRST_STORM_SEED;
+        isStorm = RandomScenario.isStormSeed(seed);
         failedSensor = isStorm ? model.getSwitchCount() + random.nextInt(6) : IdIndex.ABSENT;
         OPTIONAL_RULES.stream()
                 .filter(rule -> random.nextInt(4) > 0)
                 .forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
+        if (decider == Decider.IGNORES_UNPROVEN_ISLAND) {
+            scenario.setMode(ReasonCode.UNPROVEN_ISLAND, RuleMode.DO_NOT_CHECK);
+        }
     }
 
     /** Runs the history up to its first accident. */
@@ -128,6 +141,9 @@ public final class PhysicalHistory {
         IntStream.range(0, 2 * operableSwitches.size()).forEach(count -> operateLocally());
         reportAllPoints();
         for (int count = 0; count < EVENT_COUNT && !isEnded; count++) {
+            if (model.hasFollowingSources() && random.nextInt(6) == 0) {
+                advanceClock();
+            }
             switch (random.nextInt(isStorm ? 30 : 24)) {
                 case 0, 1, 2, 3, 4, 5, 6, 7, 8 -> requestPermit();
                 case 9, 10, 11, 12, 13 -> applyToAny(issued, this::dispatchPermit);
@@ -152,6 +168,41 @@ public final class PhysicalHistory {
     /** Returns the number of commands that were dispatched while another had yet to move its device. */
     public int getConcurrentDispatchCount() {
         return concurrentDispatchCount;
+    }
+
+    /** A source starts only while no command is pending, and after the voltage that it follows has been reported. */
+    private void advanceClock() {
+        events.add("second " + ++second);
+        for (ModelDefinition.Source source : scenario.definition.sources()) {
+            String node = source.node();
+            if (source.gridFollowing()
+                    && grid.reachesFormingSource(node)
+                    && dispatched.isEmpty()
+                    && recloses.isEmpty()
+                    && second % 2 == 0) {
+                idleSecondsByNode.put(node, 0);
+            }
+        }
+        idleSecondsByNode.replaceAll(
+                (node, count) -> grid.reachesFormingSource(node) || grid.reachesLoad(node) ? 0 : count + 1);
+        idleSecondsByNode.values().removeIf(count -> count >= 2 || random.nextInt(12) == 0);
+        grid = grid.withRunningSources(Set.copyOf(idleSecondsByNode.keySet()));
+        events.add("running " + idleSecondsByNode.keySet());
+        if (second % 2 == 0) {
+            reportAllPoints();
+        }
+        movementSecondByDevice.forEach((device, start) -> scenario.setRecentlyMoved(device, second - start < 3));
+        movementSecondByDevice.values().removeIf(start -> second - start >= 3);
+    }
+
+    private void setReading(String id, Reading reading) {
+        if (model.hasFollowingSources()
+                && decider != Decider.IGNORES_RECENT_MOVEMENTS
+                && (reading == Reading.OPEN) != (scenario.readings.get(id) == Reading.OPEN)) {
+            movementSecondByDevice.put(id, second);
+            scenario.setRecentlyMoved(id, true);
+        }
+        scenario.setReading(id, reading);
     }
 
     private void requestPermit() {
@@ -208,7 +259,7 @@ public final class PhysicalHistory {
         boolean hasAutoReclose = random.nextBoolean();
         events.add("trip " + id + (hasAutoReclose ? " with autoRecloseMs" : ""));
         grid = grid.applyCommand(TestCommand.openDevice(id));
-        scenario.setReading(id, Reading.OPEN);
+        setReading(id, Reading.OPEN);
         if (decider != Decider.IGNORES_TRIPS_AFTER_A_DISPATCH) {
             scenario.recordTrip(id);
         }
@@ -336,6 +387,12 @@ public final class PhysicalHistory {
         if (uncertainOpenings.contains(command) || (stuckDisconnector != null && isOpening(command))) {
             found.remove(Accident.HELD_SECTION_LOST_EARTH);
         }
+        // A sensor that wrongly reads dead hides a running source.
+        if (model.hasFollowingSources()
+                && failedSensor != IdIndex.ABSENT
+                && failedSensor < model.getPoints().size()) {
+            found.remove(Accident.OUT_OF_PHASE_CLOSE);
+        }
         if (!uncertainOpenings.isEmpty()) {
             found.remove(Accident.STUCK_DISCONNECTOR_LOADED);
         }
@@ -436,7 +493,7 @@ public final class PhysicalHistory {
         Reading reading = readPoint(point, id);
         if (scenario.readings.get(id) != reading) {
             events.add("report " + id + " " + reading);
-            scenario.setReading(id, reading);
+            setReading(id, reading);
         }
         for (TestCommand command : List.copyOf(executed)) {
             if (command.device().equals(id) && !reading.isUnknown()) {

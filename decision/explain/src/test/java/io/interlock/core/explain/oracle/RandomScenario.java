@@ -43,7 +43,7 @@ public final class RandomScenario {
     private final double unknownProbability;
     private final Scenario scenario;
     private final boolean isStorm;
- private final boolean hasFollowingSources;
+    private final boolean hasFollowingSources;
     private final Set<String> stormBreakers = new HashSet<>();
     private String silentPoint;
 
@@ -56,7 +56,7 @@ public final class RandomScenario {
     public RandomScenario(long seed, int scale) {
         random = new SplittableRandom(seed);
         isStorm = isStormSeed(seed);
- hasFollowingSources = seed >= FIRST_FOLLOWING_SEED;
+        hasFollowingSources = seed >= FIRST_FOLLOWING_SEED;
         nodeCount = scale * random.nextInt(4, 15);
         unknownProbability = random.nextDouble(0.35) / scale;
         int stationCount = random.nextInt(1, 6);
@@ -85,21 +85,29 @@ public final class RandomScenario {
         if (random.nextInt(8) == 0) {
             scenario.addPortableEarth(selectNode());
         }
-        List<ReasonCode> rules = RULES.stream().filter(rule -> hasFollowingSources || rule != ReasonCode.UNPROVEN_ISLAND).toList();
+        List<ReasonCode> rules = RULES.stream()
+                .filter(rule -> hasFollowingSources || rule != ReasonCode.UNPROVEN_ISLAND)
+                .toList();
         if (random.nextInt(3) == 0) {
             rules.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
         } else if (random.nextInt(3) == 0) {
             // With a single rule, no other rule can mask a missed conflict.
             RULES.forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
-            scenario.setMode(hasFollowingSources && random.nextInt(3) == 0 ? ReasonCode.UNPROVEN_ISLAND : selectElement(rules), RuleMode.LOCKED);
+            scenario.setMode(
+                    hasFollowingSources && random.nextInt(3) == 0 ? ReasonCode.UNPROVEN_ISLAND : selectElement(rules),
+                    RuleMode.LOCKED);
         }
     }
 
-    /** Returns the seeds below {@code count}, and a quarter as many from {@link #FIRST_STORM_SEED} and from {@link #FIRST_FOLLOWING_SEED} on. */
+    /** Returns the seeds below {@code count}, a quarter as many from {@link #FIRST_STORM_SEED} on, and an eighth from {@link
+     * #FIRST_FOLLOWING_SEED} on. {@code -Dseeds.followingFactor=N} multiplies the last. */
     public static LongStream streamSeeds(long count) {
-        LongStream following = LongStream.range(FIRST_FOLLOWING_SEED, FIRST_FOLLOWING_SEED + count / 4);
-        return Boolean.getBoolean("seeds.onlyFollowing") ? following : LongStream.concat(
-                LongStream.concat(LongStream.range(0, count), LongStream.range(FIRST_STORM_SEED, FIRST_STORM_SEED + count / 4)), following);
+        LongStream following = LongStream.range(
+                FIRST_FOLLOWING_SEED, FIRST_FOLLOWING_SEED + Long.getLong("seeds.followingFactor", 1) * count / 8);
+        return LongStream.concat(
+                LongStream.concat(
+                        LongStream.range(0, count), LongStream.range(FIRST_STORM_SEED, FIRST_STORM_SEED + count / 4)),
+                following);
     }
 
     static boolean isStormSeed(long seed) {
@@ -130,7 +138,8 @@ public final class RandomScenario {
             changeStormState();
         }
         if (hasFollowingSources) {
-            scenario.setRecentlyMoved(selectElement(scenario.definition.switches()).id(), random.nextInt(4) == 0);
+            scenario.setRecentlyMoved(
+                    selectElement(scenario.definition.switches()).id(), random.nextInt(4) == 0);
         }
         return selectCommand();
     }

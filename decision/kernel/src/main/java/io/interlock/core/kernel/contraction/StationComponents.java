@@ -22,7 +22,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 final class StationComponents {
     private static final int UNASSIGNED = Integer.MAX_VALUE;
     /** The features that no plain switch gives. */
-    private static final int UNCERTAIN_FEATURES = Feature.UNKNOWN_DISCONNECTOR | Feature.TRAVELING_DISCONNECTOR | Feature.RECENT_MOVEMENTS;
+    private static final int UNCERTAIN_FEATURES =
+            Feature.UNKNOWN_DISCONNECTOR | Feature.TRAVELING_DISCONNECTOR | Feature.RECENT_MOVEMENTS;
 
     final int[] nodeByPort;
     final int[] leaderByPort;

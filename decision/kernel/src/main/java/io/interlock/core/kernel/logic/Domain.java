@@ -105,8 +105,9 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     private static boolean isDeadEnd(Facts facts, Frame frame, int node, int disconnector) {
         FeatureIndex features = facts.getFeatureIndex();
         Adjacency adjacency = facts.getModel().getAdjacency();
-        boolean isDeadEnd =
-                ((features.getFixedFeatures(node) | features.getVariableFeatures(node)) & (Feature.INFEED | Feature.FOLLOWING_SOURCE)) == 0;
+        boolean isDeadEnd = ((features.getFixedFeatures(node) | features.getVariableFeatures(node))
+                        & (Feature.INFEED | Feature.FOLLOWING_SOURCE))
+                == 0;
         for (int edge = adjacency.getFirstEdge(node); isDeadEnd && edge < adjacency.getFirstEdge(node + 1); edge++) {
             int device = adjacency.getElement(edge);
             isDeadEnd = adjacency.getKind(edge).isSwitch()

@@ -102,7 +102,8 @@ public sealed interface Formula {
             return new Literal(atom, isPositive);
         }
         int features = (atom.features() & ~Feature.FOLLOWING_SOURCE) | (isPositive ? Feature.FOLLOWING_SOURCE : 0);
-        return new Literal(new Atom(atom.frame(), atom.start(), features, atom.target(), atom.ignoredNodes()), isPositive);
+        return new Literal(
+                new Atom(atom.frame(), atom.start(), features, atom.target(), atom.ignoredNodes()), isPositive);
     }
 
     /** Returns a formula that holds if {@code formula} is false for some choice of the running sources. */
@@ -118,10 +119,15 @@ public sealed interface Formula {
     private static Formula invertFormula(Formula formula, UnaryOperator<Literal> inversion) {
         return switch (formula) {
             case Literal literal -> inversion.apply(literal);
-            case Deferred deferred -> deferred.isRedundant ? of(false) : defer(() -> invertFormula(deferred.getFormula(), inversion));
-            case Junction(boolean isAll, List<Formula> operands) -> mapOperands(!isAll, operands, operand -> invertFormula(operand, inversion));
+            case Deferred deferred ->
+                deferred.isRedundant ? of(false) : defer(() -> invertFormula(deferred.getFormula(), inversion));
+            case Junction(boolean isAll, List<Formula> operands) ->
+                mapOperands(!isAll, operands, operand -> invertFormula(operand, inversion));
             case Quantifier quantifier ->
-                new Quantifier(!quantifier.isAll, quantifier.domain, element -> invertFormula(quantifier.createBody(element), inversion));
+                new Quantifier(
+                        !quantifier.isAll,
+                        quantifier.domain,
+                        element -> invertFormula(quantifier.createBody(element), inversion));
         };
     }
 

@@ -53,6 +53,12 @@ record TravelingDisconnectors(NetworkState state, long changeCount, int commande
 
     private static boolean lacksInfeed(int node, Frame frame, WorldSet worlds, Traversal traversal) {
         return !traversal.mayReachFeature(
-                SingleNodeGraph.of(worlds.getFacts()), worlds, frame, node, Barrier.NONE, Feature.INFEED | Feature.FOLLOWING_SOURCE, STEP_LIMIT);
+                SingleNodeGraph.of(worlds.getFacts()),
+                worlds,
+                frame,
+                node,
+                Barrier.NONE,
+                Feature.INFEED | Feature.FOLLOWING_SOURCE,
+                STEP_LIMIT);
     }
 }

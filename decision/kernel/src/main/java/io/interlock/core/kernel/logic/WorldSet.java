@@ -3,13 +3,10 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HELD_SOURCE;
-import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
-import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
-import static io.interlock.core.kernel.network.Feature.UNHELD_SOURCE;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 
 import io.interlock.core.kernel.network.Facts;
@@ -118,7 +115,9 @@ public final class WorldSet {
 
     /** Returns the value of the edge of the switch {@code device}, whose position the view of {@code frame} must follow. */
     public Truth getSwitchValue(Frame frame, int device) {
-        return frame.view() == View.OBSERVATION && facts.wasRecentlyOpen(device) ? Truth.FALSE : getPointValue(frame, device);
+        return frame.view() == View.OBSERVATION && facts.wasRecentlyOpen(device)
+                ? Truth.FALSE
+                : getPointValue(frame, device);
     }
 
     /** Returns whether "a path of {@code atom} may end at {@code node}" has at least the value {@code bound}. */
@@ -132,8 +131,7 @@ public final class WorldSet {
     /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */
     public boolean hasFeature(Frame frame, int node, int features, Truth bound) {
         return (featureIndex.getFixedFeatures(node) & features) != 0
-                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | Feature.UNHELD)) & features)
-                                != 0
+                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | Feature.UNHELD)) & features) != 0
                         && hasVariableFeature(frame, node, features, bound));
     }
 
@@ -159,7 +157,8 @@ public final class WorldSet {
     public boolean givesFeature(Frame frame, int point, int features, Truth bound) {
         int candidates = featureIndex.getPointFeatures(point) & features;
         if (((candidates & Feature.SENSOR) != 0 && !facts.hasQualifier(point))
-                || ((candidates & Feature.RECENT_MOVEMENTS) != 0 && (facts.getMovementFeatures(point) & candidates) != 0)) {
+                || ((candidates & Feature.RECENT_MOVEMENTS) != 0
+                        && (facts.getMovementFeatures(point) & candidates) != 0)) {
             return true;
         }
         return switch (candidates & ~(Feature.SENSOR | Feature.RECENT_MOVEMENTS)) {

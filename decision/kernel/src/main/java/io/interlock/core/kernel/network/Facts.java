@@ -145,8 +145,10 @@ public record Facts(
         if (!hasAnyFlag(device, Status.UNKNOWN | Status.PERMITS)) {
             return !hasMoved ? Feature.NONE : readsOpen ? Feature.RECENT_OPENING : Feature.RECENT_CLOSING;
         }
-        int opening = Feature.POSSIBLE_OPENING | (hasAnyFlag(device, Status.UNKNOWN) ? Feature.NONE : Feature.KNOWN_POSSIBLE_OPENING);
-        return (hasMoved || !readsOpen ? opening : Feature.NONE) | (hasMoved || readsOpen ? Feature.RECENT_CLOSING : Feature.NONE);
+        int opening = Feature.POSSIBLE_OPENING
+                | (hasAnyFlag(device, Status.UNKNOWN) ? Feature.NONE : Feature.KNOWN_POSSIBLE_OPENING);
+        return (hasMoved || !readsOpen ? opening : Feature.NONE)
+                | (hasMoved || readsOpen ? Feature.RECENT_CLOSING : Feature.NONE);
     }
 
     /** Returns whether a hold or portable earth gives {@code node} one of {@code features}. */

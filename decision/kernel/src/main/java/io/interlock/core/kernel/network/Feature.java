@@ -20,6 +20,7 @@ public final class Feature {
 
     /** A grid-forming source. */
     public static final int SOURCE = 1 << 5;
+
     public static final int LOAD = 1 << 6;
 
     /** A {@link #LOAD} that is not a shunt. */
@@ -65,7 +66,8 @@ public final class Feature {
     /** A terminal of a two-terminal switch that may be closed, and has read OPEN in the last 3 s. */
     public static final int RECENT_CLOSING = 1 << 22;
 
-    public static final int RECENT_MOVEMENTS = RECENT_OPENING | POSSIBLE_OPENING | KNOWN_POSSIBLE_OPENING | RECENT_CLOSING;
+    public static final int RECENT_MOVEMENTS =
+            RECENT_OPENING | POSSIBLE_OPENING | KNOWN_POSSIBLE_OPENING | RECENT_CLOSING;
 
     /** The features that a node has whatever the readings and tags are. */
     public static final int FIXED = SOURCE | LOAD | CUSTOMER | BRANCH | FOLLOWING_SOURCE;
@@ -93,7 +95,7 @@ public final class Feature {
                 | ((features & LIVE_SENSOR) == 0 ? NONE : REPORTED_LIVE_SENSOR)
                 | ((features & LOAD) == 0 ? NONE : UNHELD_LOAD)
                 | ((features & SOURCE) == 0 ? NONE : UNHELD_SOURCE)
- | ((features & FOLLOWING_SOURCE) == 0 ? NONE : UNHELD_FOLLOWING_SOURCE | RUNNING);
+                | ((features & FOLLOWING_SOURCE) == 0 ? NONE : UNHELD_FOLLOWING_SOURCE | RUNNING);
     }
 
     /** Returns the features of a node that the model gives {@code fixedFeatures}, and that has {@code tags}. */
@@ -102,6 +104,8 @@ public final class Feature {
                 | tags
                 | ((fixedFeatures & LOAD) != 0 && (tags & HELD_LOAD) == 0 ? UNHELD_LOAD : NONE)
                 | ((fixedFeatures & SOURCE) != 0 && (tags & HELD_SOURCE) == 0 ? UNHELD_SOURCE : NONE)
- | ((fixedFeatures & FOLLOWING_SOURCE) != 0 && (tags & HELD_SOURCE) == 0 ? UNHELD_FOLLOWING_SOURCE : NONE);
+                | ((fixedFeatures & FOLLOWING_SOURCE) != 0 && (tags & HELD_SOURCE) == 0
+                        ? UNHELD_FOLLOWING_SOURCE
+                        : NONE);
     }
 }

@@ -1,6 +1,5 @@
 package io.interlock.core.kernel.network;
 
-import io.interlock.core.model.IdIndex;
 import static io.interlock.core.kernel.network.Feature.BRANCH;
 import static io.interlock.core.kernel.network.Feature.CUSTOMER;
 import static io.interlock.core.kernel.network.Feature.EARTH;
@@ -15,6 +14,7 @@ import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -41,7 +41,9 @@ public final class FeatureIndex {
                             case BREAKER, LOAD_BREAK_SWITCH -> Feature.NONE;
                         });
         for (int point = 0; model.hasFollowingSources() && point < pointFeatures.length; point++) {
-            pointFeatures[point] |= !model.isSwitch(point) ? Feature.SENSOR : model.getNode2(point) == IdIndex.ABSENT ? Feature.NONE : Feature.RECENT_MOVEMENTS;
+            pointFeatures[point] |= !model.isSwitch(point)
+                    ? Feature.SENSOR
+                    : model.getNode2(point) == IdIndex.ABSENT ? Feature.NONE : Feature.RECENT_MOVEMENTS;
         }
         for (int node = 0; node < nodeCount; node++) {
             indexNode(model, node);
@@ -49,7 +51,8 @@ public final class FeatureIndex {
     }
 
     private void indexNode(GridModel model, int node) {
-        nodeWords[2 * node] = (model.hasFormingSource(node) ? SOURCE : 0) | (model.hasFollowingSource(node) ? Feature.FOLLOWING_SOURCE : 0)
+        nodeWords[2 * node] = (model.hasFormingSource(node) ? SOURCE : 0)
+                | (model.hasFollowingSource(node) ? Feature.FOLLOWING_SOURCE : 0)
                 | (model.getNodeLoads(node).isEmpty() ? 0 : LOAD)
                 | (model.getNodeCustomers(node).isEmpty() ? 0 : CUSTOMER);
         points.addAll(model.getShuntPoints(node));

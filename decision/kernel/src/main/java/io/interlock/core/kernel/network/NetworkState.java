@@ -1,6 +1,5 @@
 package io.interlock.core.kernel.network;
 
-import io.interlock.core.model.IdIndex;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HELD_SOURCE;
@@ -10,6 +9,7 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.storage.PagedListMap;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.InseparableNodes;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -70,7 +70,7 @@ public class NetworkState {
         featureIndex = version.featureIndex;
         pages = version.pages.copy();
         pointCount = model.getPoints().size();
- firstQualifierKey = pointCount + model.getNodes().size();
+        firstQualifierKey = pointCount + model.getNodes().size();
         statuses = pages.statuses().toArray();
         retainedReadings = new RetainedReadings(pages.retainedReadings(), this::updatePoint);
         recentTrips = new RecentTrips(pages, this::updatePoint);
@@ -252,7 +252,9 @@ public class NetworkState {
 
     /** Returns the point whose status or qualifier has {@code key}, or {@link IdIndex#ABSENT}. */
     public final int findPoint(int key) {
-        return key < pointCount ? key : key >= firstQualifierKey && key < getGridKey() ? key - firstQualifierKey : IdIndex.ABSENT;
+        return key < pointCount
+                ? key
+                : key >= firstQualifierKey && key < getGridKey() ? key - firstQualifierKey : IdIndex.ABSENT;
     }
 
     public final boolean isOutOfService(int sensor) {

@@ -37,7 +37,8 @@ public record DisconnectorInTravelRule() implements Rule {
         Frame before = close.getFrameBefore();
         return matchAnyCurrent(close, scope, current -> {
             IntFunction<Formula> isLoaded = device -> lacksBypassAnd(close, scope, device, current::startsThrough);
-            Formula loadsAny = before.exists(current.fed(), TRAVELING_DISCONNECTOR, scope.addFollowingSources(current.lacking()), isLoaded);
+            Formula loadsAny = before.exists(
+                    current.fed(), TRAVELING_DISCONNECTOR, scope.addFollowingSources(current.lacking()), isLoaded);
             return Formula.withShortcut(current.feedsSide(before), loadsAny);
         });
     }
@@ -46,8 +47,8 @@ public record DisconnectorInTravelRule() implements Rule {
     public static Formula loadsAdjacentDisconnector(SwitchMovement close, RuleScope scope) {
         Frame bay = close.getFrameBefore().withView(View.WITHOUT_BREAKERS);
         Formula loadsAny = close.matchEitherSide((near, far) -> {
-            Function<DisconnectorDuty, Formula> isLoaded =
-                    duty -> allOf(matchAnyCurrent(close, scope, current -> current.startsThrough(duty)), isBeside(duty, near));
+            Function<DisconnectorDuty, Formula> isLoaded = duty ->
+                    allOf(matchAnyCurrent(close, scope, current -> current.startsThrough(duty)), isBeside(duty, near));
             return bay.exists(
                     near, UNKNOWN_DISCONNECTOR, NONE, device -> lacksBypassAnd(close, scope, device, isLoaded));
         });
@@ -61,7 +62,10 @@ public record DisconnectorInTravelRule() implements Rule {
         return allOf(
                 isInTravel ? Formula.of(true) : close.matchEitherSide((near, far) -> isBeside(disconnector, near)),
                 lacksBypassAnd(
-                        close, scope, device, duty -> matchAnyCurrent(close, scope, current -> current.startsThrough(duty))));
+                        close,
+                        scope,
+                        device,
+                        duty -> matchAnyCurrent(close, scope, current -> current.startsThrough(duty))));
     }
 
     @Override
@@ -87,7 +91,7 @@ public record DisconnectorInTravelRule() implements Rule {
         DisconnectorDuty duty = DisconnectorDuty.of(scope, device, close.getFrameBefore());
         Frame after = close.getFrameAfter().withPosition(device, false);
         int infeed = scope.addFollowingSources(INFEED);
- Formula hasInfeeds = allOf(after.reaches(duty.node1(), infeed), after.reaches(duty.node2(), infeed));
+        Formula hasInfeeds = allOf(after.reaches(duty.node1(), infeed), after.reaches(duty.node2(), infeed));
         Formula isLoaded = Formula.withShortcut(hasInfeeds, Formula.defer(() -> current.apply(duty)));
         return allOf(Formula.of(!scope.waivedElements().contains(device)), not(duty.isBypassed(after)), isLoaded);
     }
@@ -118,15 +122,20 @@ public record DisconnectorInTravelRule() implements Rule {
             Formula closesCircuit = duty.matchEitherSide((near, far) -> {
                 Formula isLive = duty.reachesWhileOpen(far, VOLTAGE);
                 // One grid-following source cannot both run for the feeding side and stand still for the far side.
-                Formula isSeparate = scope.model().hasFollowingSources() ? not(open.connects(feeding, far)) : Formula.of(true);
+                Formula isSeparate =
+                        scope.model().hasFollowingSources() ? not(open.connects(feeding, far)) : Formula.of(true);
                 Formula farSide = lacking == VOLTAGE
-                        ? allOf(not(isLive), anyOf(duty.reachesWhileOpen(far, LOAD), open.connects(near, far)), isSeparate)
+                        ? allOf(
+                                not(isLive),
+                                anyOf(duty.reachesWhileOpen(far, LOAD), open.connects(near, far)),
+                                isSeparate)
                         : anyOf(
                                 allOf(not(open.reaches(near, LIVE_SENSOR)), isLive),
                                 allOf(duty.reachesWhileOpen(far, SOURCE), isClosed));
                 return allOf(not(duty.reachesWhileOpen(near, lacking)), farSide, open.connects(fed, near));
             });
-            return allOf(closesCircuit, duty.reachesWhileOpen(feeding, lacking | VOLTAGE), not(open.connects(fed, feeding)));
+            return allOf(
+                    closesCircuit, duty.reachesWhileOpen(feeding, lacking | VOLTAGE), not(open.connects(fed, feeding)));
         }
     }
 }

@@ -9,6 +9,8 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 record EarthEnergizedRule() implements Rule {
     @Override
     public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
-        return movement.isEarthing() ? movement.getFrameBefore().reaches(movement.node1(), scope.addFollowingSources(VOLTAGE)) : Formula.of(false);
+        return movement.isEarthing()
+                ? movement.getFrameBefore().reaches(movement.node1(), scope.addFollowingSources(VOLTAGE))
+                : Formula.of(false);
     }
 }

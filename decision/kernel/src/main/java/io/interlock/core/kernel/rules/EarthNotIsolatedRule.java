@@ -23,12 +23,14 @@ record EarthNotIsolatedRule() implements Rule {
         if (movement.isEarthing()) {
             int node = movement.node1();
             return anyOf(
-                    zone.reaches(node, scope.addFollowingSources(VOLTAGE)), zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(node)));
+                    zone.reaches(node, scope.addFollowingSources(VOLTAGE)),
+                    zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(node)));
         }
         if (!movement.isConnecting() || movement.kind() == SwitchKind.BREAKER) {
             return Formula.of(false);
         }
-        return movement.matchEitherSide(
-                (near, far) -> allOf(zone.reaches(near, scope.addFollowingSources(INFEED)), EarthedSide.isSeparateAndEarthed(zone, near, far)));
+        return movement.matchEitherSide((near, far) -> allOf(
+                zone.reaches(near, scope.addFollowingSources(INFEED)),
+                EarthedSide.isSeparateAndEarthed(zone, near, far)));
     }
 }

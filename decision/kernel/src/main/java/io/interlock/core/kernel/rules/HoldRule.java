@@ -1,6 +1,5 @@
 package io.interlock.core.kernel.rules;
 
-import io.interlock.core.kernel.network.Feature;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
@@ -20,6 +19,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -113,8 +113,7 @@ public record HoldRule() implements Rule {
     private static Formula reachesUnheldSource(Frame frame, int node, int sources, RuleScope scope) {
         IntSet ignoredNodes =
                 scope.heldNode() == IdIndex.ABSENT ? IntSet.of() : scope.findBoundarySourceNodes(scope.heldNode());
-        return ignoredNodes.isEmpty()
-                ? frame.reaches(node, sources) : frame.reachesExcept(node, sources, ignoredNodes);
+        return ignoredNodes.isEmpty() ? frame.reaches(node, sources) : frame.reachesExcept(node, sources, ignoredNodes);
     }
 
     private static Formula removesEarth(SwitchMovement movement, RuleScope scope) {
@@ -131,7 +130,7 @@ public record HoldRule() implements Rule {
     /** A section is isolated if its zone has no source of either kind, and no load that a switch could separate from it. */
     public static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
         int sources = UNHELD_SOURCE | scope.selectFollowingFeatures(Feature.UNHELD_FOLLOWING_SOURCE);
- if (scope.heldNode() != IdIndex.ABSENT) {
+        if (scope.heldNode() != IdIndex.ABSENT) {
             return allOf(
                     frame.connects(node, scope.heldNode()),
                     not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(scope.heldNode()))),

@@ -22,7 +22,11 @@ public record RuleScope(GridModel model, IntSet waivedElements, int heldNode) {
      * can feed current into a switch.
      */
     public int addFollowingSources(int features) {
-        return features | selectFollowingFeatures((features & Feature.LOAD) != 0 ? Feature.FOLLOWING_SOURCE : (features & Feature.SOURCE) != 0 ? Feature.RUNNING : Feature.NONE);
+        return features
+                | selectFollowingFeatures(
+                        (features & Feature.LOAD) != 0
+                                ? Feature.FOLLOWING_SOURCE
+                                : (features & Feature.SOURCE) != 0 ? Feature.RUNNING : Feature.NONE);
     }
 
     /** Returns {@code features} if the model has a grid-following source, and else none. */

@@ -33,7 +33,7 @@ public final class Rules {
             Map.entry(ReasonCode.EARTH_SPREAD, new EarthSpreadRule()),
             Map.entry(ReasonCode.UNDEFINED_AREA, new UndefinedAreaRule()),
             Map.entry(ReasonCode.UNPROVEN_ISLAND, new UnprovenIslandRule()),
- Map.entry(ReasonCode.TAGGED, new HoldRule())));
+            Map.entry(ReasonCode.TAGGED, new HoldRule())));
 
     private Rules() {}
 

@@ -1,6 +1,5 @@
 package io.interlock.core.kernel.rules;
 
-import io.interlock.core.kernel.network.Feature;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
@@ -14,6 +13,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Feature;
 import java.util.function.Function;
 
 /** A close has a terminal whose color is UNDEFINED, or only POSSIBLE. */

@@ -1,24 +1,26 @@
 package io.interlock.core.kernel.rules;
 
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.anyOf;
+import static io.interlock.core.kernel.logic.Formula.not;
+import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
+import static io.interlock.core.kernel.network.Feature.KNOWN_POSSIBLE_OPENING;
+import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.POSSIBLE_OPENING;
-import java.util.function.IntFunction;
-import io.interlock.core.model.GridModel;
+import static io.interlock.core.kernel.network.Feature.RECENT_CLOSING;
+import static io.interlock.core.kernel.network.Feature.RECENT_OPENING;
+import static io.interlock.core.kernel.network.Feature.SENSOR;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.VOLTAGE;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.logic.Gain;
-import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Formula;
-import static io.interlock.core.kernel.logic.Formula.not;
-import static io.interlock.core.kernel.logic.Formula.anyOf;
-import static io.interlock.core.kernel.logic.Formula.allOf;
-import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
-import static io.interlock.core.kernel.network.Feature.VOLTAGE;
-import static io.interlock.core.kernel.network.Feature.SOURCE;
-import static io.interlock.core.kernel.network.Feature.SENSOR;
-import static io.interlock.core.kernel.network.Feature.RECENT_CLOSING;
-import static io.interlock.core.kernel.network.Feature.KNOWN_POSSIBLE_OPENING;
-import static io.interlock.core.kernel.network.Feature.RECENT_OPENING;
-import static io.interlock.core.kernel.network.Feature.LOAD;
+import io.interlock.core.model.GridModel;
+import java.util.function.IntFunction;
+
 /**
  * A close that no synchro-check relay supervises joins an energized side to a separate <em>island</em>, which has no grid-forming
  * source. The island has an unobserved grid-following source, which may still run because it has a load or was just separated.
@@ -29,7 +31,8 @@ public record UnprovenIslandRule() implements Rule {
     /** It also holds where the violation needs an uncertain switch to be open instead, which is another of the worlds. */
     @Override
     public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
-        return joinsIsland(movement, scope, ANY_CAUSE, (near, far) -> hasCause(movement, scope, near, far, POSSIBLE_OPENING));
+        return joinsIsland(
+                movement, scope, ANY_CAUSE, (near, far) -> hasCause(movement, scope, near, far, POSSIBLE_OPENING));
     }
 
     /** Each uncertain switch counts as an opening, also the permit's own, which a domain omits. That can only add a conflict. */
@@ -40,7 +43,11 @@ public record UnprovenIslandRule() implements Rule {
 
     @Override
     public Formula defineKnownViolation(SwitchMovement movement, RuleScope scope) {
-        return joinsIsland(movement, scope, ANY_CAUSE, (near, far) -> hasCause(movement, scope, near, far, KNOWN_POSSIBLE_OPENING));
+        return joinsIsland(
+                movement,
+                scope,
+                ANY_CAUSE,
+                (near, far) -> hasCause(movement, scope, near, far, KNOWN_POSSIBLE_OPENING));
     }
 
     /** Returns the violations that need no uncertain switch as a recent opening. */
@@ -72,19 +79,26 @@ public record UnprovenIslandRule() implements Rule {
                     unmoved.reaches(far, LOAD | RECENT_OPENING),
                     not(unmoved.connects(near, far)),
                     hasSensors(scope.model()) ? isUnobserved(unmoved, far) : unmoved.reaches(far, FOLLOWING_SOURCE));
-            Formula changesIsland = allOf(anyOf(open.connects(far, command.node1()), open.connects(far, command.node2())), not(wasIsland));
-            return allOf(moved.reaches(far, ANY_CAUSE), joinsUnobservedSource(moved, scope, near, far), anyOf(bringsVoltage, changesIsland));
+            Formula changesIsland = allOf(
+                    anyOf(open.connects(far, command.node1()), open.connects(far, command.node2())), not(wasIsland));
+            return allOf(
+                    moved.reaches(far, ANY_CAUSE),
+                    joinsUnobservedSource(moved, scope, near, far),
+                    anyOf(bringsVoltage, changesIsland));
         });
     }
 
     /** The island reaches one of {@code causes}, and the terminals outside and inside it satisfy {@code condition}. */
-    private static Formula joinsIsland(SwitchMovement close, RuleScope scope, int causes, SwitchMovement.SidedFormula condition) {
+    private static Formula joinsIsland(
+            SwitchMovement close, RuleScope scope, int causes, SwitchMovement.SidedFormula condition) {
         if (!close.isConnecting() || close.isSupervised() || !scope.model().hasFollowingSources()) {
             return Formula.of(false);
         }
         Frame before = close.getFrameBefore();
         return close.matchEitherSide((near, far) -> allOf(
-                before.reaches(far, causes), joinsUnobservedSource(before, scope, near, far), Formula.defer(() -> condition.createFormula(near, far))));
+                before.reaches(far, causes),
+                joinsUnobservedSource(before, scope, near, far),
+                Formula.defer(() -> condition.createFormula(near, far))));
     }
 
     /** The island has a load or a recent opening, or it is still one with a switch open that has the feature {@code opening}. */
@@ -93,7 +107,9 @@ public record UnprovenIslandRule() implements Rule {
         return anyOf(before.reaches(far, LOAD | RECENT_OPENING), before.exists(far, opening, SOURCE, device -> {
             Frame opened = before.withPosition(device, false);
             return allOf(
-                    anyOf(opened.connects(far, scope.model().getNode1(device)), opened.connects(far, scope.model().getNode2(device))),
+                    anyOf(
+                            opened.connects(far, scope.model().getNode1(device)),
+                            opened.connects(far, scope.model().getNode2(device))),
                     joinsUnobservedSource(opened, scope, near, far));
         }));
     }
@@ -110,9 +126,16 @@ public record UnprovenIslandRule() implements Rule {
     /** The recent closings divide the side of {@code start} into parts, so each part has {@code start} or a terminal of one. */
     private static Formula hasUnobservedSource(Frame frame, int start, GridModel model) {
         IntFunction<Formula> hasPart = node -> allOf(isUnobserved(frame, node), frame.connects(start, node));
-        return !hasSensors(model) ? Formula.of(true) : anyOf(
-                isUnobserved(frame, start),
-                frame.exists(start, RECENT_CLOSING, SOURCE, device -> anyOf(hasPart.apply(model.getNode1(device)), hasPart.apply(model.getNode2(device)))));
+        return !hasSensors(model)
+                ? Formula.of(true)
+                : anyOf(
+                        isUnobserved(frame, start),
+                        frame.exists(
+                                start,
+                                RECENT_CLOSING,
+                                SOURCE,
+                                device -> anyOf(
+                                        hasPart.apply(model.getNode1(device)), hasPart.apply(model.getNode2(device)))));
     }
 
     private static Formula isUnobserved(Frame frame, int node) {

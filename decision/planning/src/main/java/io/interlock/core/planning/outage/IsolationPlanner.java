@@ -86,7 +86,7 @@ public final class IsolationPlanner {
 
     private boolean checkZone() {
         for (int node : zone) {
-            if (graph.hasSource(node)) {
+            if (!model.getNodeSources(node).isEmpty()) {
                 String source =
                         model.getSources().getName(model.getNodeSources(node).getInt(0));
                 return plan.reportObstacle(describeMissingIsolator("source " + source));

@@ -139,8 +139,9 @@ public final class NodeGraph {
         return getNodes().filter(this::hasSource);
     }
 
+    /** Returns whether {@code node} has a grid-forming source. No other supplies a load. */
     public boolean hasSource(int node) {
-        return !model.getNodeSources(node).isEmpty();
+        return model.hasFormingSource(node);
     }
 
     /** Returns the loads at {@code node} whose supply matters. */
@@ -150,7 +151,7 @@ public final class NodeGraph {
 
     /** Returns whether a line, transformer, source or load ends at {@code node}. */
     public boolean isCircuitTerminal(int node) {
-        return hasSource(node)
+        return !model.getNodeSources(node).isEmpty()
                 || !model.getNodeLoads(node).isEmpty()
                 || getEdges(node).anyMatch(edge -> !adjacency.getKind(edge).isSwitch());
     }

@@ -181,7 +181,8 @@ final class StepDependencies {
     }
 
     private boolean hasSourceOrLoad(int node) {
-        return graph.hasSource(node) || !model.getNodeLoads(node).isEmpty();
+        return !model.getNodeSources(node).isEmpty()
+                || !model.getNodeLoads(node).isEmpty();
     }
 
     private static void addValues(Int2IntMap map, IntStream keys, IntSet target) {

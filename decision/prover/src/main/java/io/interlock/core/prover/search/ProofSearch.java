@@ -1,6 +1,5 @@
 package io.interlock.core.prover.search;
 
-import static io.interlock.core.kernel.logic.Formula.not;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.ReasonCode;
@@ -325,7 +324,8 @@ public final class ProofSearch implements Prover {
      * whatever the unknown readings are. A witness has values of the unknown readings that avoid the formula.
      */
     public Solution proveForPositions(Formula formula, Facts facts, IntList activePoints) {
-        return solveSelection(Formula.negateExactly(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
+        return solveSelection(
+                Formula.negateExactly(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
     }
 
     /**

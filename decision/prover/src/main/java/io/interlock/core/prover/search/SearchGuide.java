@@ -32,8 +32,7 @@ public final class SearchGuide {
         shuntPoints = new int[2 * possibleFeatures.length];
         for (int node = 0; node < model.getNodes().size(); node++) {
             int fixedFeatures = featureIndex.getFixedFeatures(node);
-            possibleFeatures[node] =
-                    Feature.addSpecialCases(fixedFeatures) | featureIndex.getVariableFeatures(node);
+            possibleFeatures[node] = Feature.addSpecialCases(fixedFeatures) | featureIndex.getVariableFeatures(node);
             shuntPoints[2 * node] = findOnlyPoint(model.getShuntPoints(node), model::isSwitch);
             shuntPoints[2 * node + 1] = findOnlyPoint(model.getShuntPoints(node), point -> !model.isSwitch(point));
         }

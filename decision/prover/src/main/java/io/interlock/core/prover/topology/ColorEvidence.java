@@ -45,8 +45,12 @@ abstract class ColorEvidence {
             return new SectionColor(mayBeEarthed(node) ? Color.UNDEFINED : Color.ENERGIZED, Certainty.POSSIBLE);
         }
         if (mayBeEarthed(node)) {
-            return mayReachFollowingSource(node) ? new SectionColor(Color.UNDEFINED, Certainty.POSSIBLE) : new SectionColor(Color.EARTHED, isEarthed(node) ? Certainty.CERTAIN : Certainty.POSSIBLE);
+            return mayReachFollowingSource(node)
+                    ? new SectionColor(Color.UNDEFINED, Certainty.POSSIBLE)
+                    : new SectionColor(Color.EARTHED, isEarthed(node) ? Certainty.CERTAIN : Certainty.POSSIBLE);
         }
-        return new SectionColor(Color.DEAD, mayReachLiveSensor(node) || mayReachFollowingSource(node) ? Certainty.POSSIBLE : Certainty.CERTAIN);
+        return new SectionColor(
+                Color.DEAD,
+                mayReachLiveSensor(node) || mayReachFollowingSource(node) ? Certainty.POSSIBLE : Certainty.CERTAIN);
     }
 }

@@ -1,7 +1,7 @@
 package io.interlock.core.prover.topology;
 
-import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
 import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.FOLLOWING_SOURCE;
 import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;

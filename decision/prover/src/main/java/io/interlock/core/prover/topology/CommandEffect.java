@@ -114,7 +114,8 @@ public final class CommandEffect {
         }
         if (changesFact(ColorFact.IS_ENERGIZED, terminal)) {
             changedNodes.addAll(listSide(ColorFact.IS_ENERGIZED, terminal));
-        } else if ((open.isEnergized(terminal) || !(open.mayBeEnergized(terminal) || open.mayReachFollowingSource(terminal)))
+        } else if ((open.isEnergized(terminal)
+                        || !(open.mayBeEnergized(terminal) || open.mayReachFollowingSource(terminal)))
                 && changesFact(ColorFact.IS_EARTHED, terminal)) {
             changedNodes.addAll(listSide(ColorFact.IS_EARTHED, terminal));
         }

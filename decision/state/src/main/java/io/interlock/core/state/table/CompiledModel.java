@@ -118,7 +118,10 @@ public final class CompiledModel {
         }
         for (int index : grid.getNodeSources(node)) {
             ModelDefinition.Source source = grid.getDefinition().sources().get(index);
-            sum += hashTexts("source", source.id(), Objects.toString(source.externalNetwork(), ""));
+            sum += hashTexts(
+                    source.gridFollowing() ? "grid-following source" : "source",
+                    source.id(),
+                    Objects.toString(source.externalNetwork(), ""));
         }
         return HashCommon.murmurHash3(sum);
     }

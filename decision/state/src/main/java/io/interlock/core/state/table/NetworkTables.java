@@ -37,7 +37,8 @@ public record NetworkTables(
             List<SensorOutage> outages,
             @SinceLevel(2) List<RetainedReading> retainedReadings,
             @SinceLevel(value = 4, omittable = true) List<RecentTrips.Trip> recentTrips,
-            @SinceLevel(5) List<RecloseWindows.Window> recloseWindows) {}
+            @SinceLevel(5) List<RecloseWindows.Window> recloseWindows,
+            @SinceLevel(5) List<RecentMovements.Window> recentMovements) {}
 
     public static NetworkTables createEmpty(CompiledModel model) {
         VersionedTopology grid =
@@ -56,6 +57,7 @@ public record NetworkTables(
         snapshot.permits().forEach(permits::storePermit);
         snapshot.retainedReadings().forEach(grid.getTopology().getRetainedReadings()::addEntry);
         snapshot.recentTrips().forEach(grid.getTopology().getRecentTrips()::addTrip);
+        grid.getRecentMovements().storeWindows(snapshot.recentMovements(), grid.getTopology());
         TagTable tags = new TagTable(grid);
         snapshot.tags().forEach(tags::storeTag);
         return assembleTables(grid, stations, permits, tags, snapshot.outages(), snapshot.recloseWindows());
@@ -91,7 +93,8 @@ public record NetworkTables(
                 outages.getValues(),
                 grid.listRetainedReadings(),
                 grid.getTopology().getRecentTrips().listTrips(),
-                recloseWindows.getWindows());
+                recloseWindows.getWindows(),
+                grid.getRecentMovements().getWindows());
     }
 
     /** Returns an immutable copy in constant time, which supports only {@link #openVersion}. */
@@ -136,6 +139,7 @@ public record NetworkTables(
         long unprovenMs = logTimeMs - Math.max(previousLogTimeMs, newTerm.provenLogTimeMs());
         permits.restartTimers(logTimeMs, unprovenMs);
         recloseWindows.extendWindows(unprovenMs);
+        grid.getRecentMovements().extendWindows(unprovenMs);
         if (newTerm.hasJumped()) {
             stations.excludeJump(logTimeMs - previousLogTimeMs);
         } else {
@@ -163,7 +167,8 @@ public record NetworkTables(
         return stations.isTimerDue(logTimeMs)
                 || permits.isTimerDue(logTimeMs)
                 || outages.isTimerDue(logTimeMs)
-                || recloseWindows.isTimerDue(logTimeMs);
+                || recloseWindows.isTimerDue(logTimeMs)
+                || grid.getRecentMovements().isTimerDue(logTimeMs);
     }
 
     /** Fires the timers that are due at the transaction's time, and ends the outages due by {@code outageLimitMs}. */
@@ -171,6 +176,7 @@ public record NetworkTables(
         stations.fireTimers(transaction);
         permits.fireTimers(transaction);
         recloseWindows.fireTimers(transaction);
+        grid.getRecentMovements().fireTimers(transaction.getLogTimeMs(), grid.getTopology());
         outages.fireTimers(outageLimitMs, outage -> applyOutage(outage.sensor(), null, transaction));
     }
 

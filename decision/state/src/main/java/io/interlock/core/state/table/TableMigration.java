@@ -59,6 +59,13 @@ public record TableMigration(
         next.tags().migrateChanges(current.tags(), source == null ? null : source.tags());
         migrateOutages(current, next, transaction);
         migrateTrips(current, next);
+        next.grid()
+                .getRecentMovements()
+                .migrateMovements(
+                        current.grid().getRecentMovements(),
+                        models,
+                        transaction.getLogTimeMs(),
+                        next.grid().getTopology());
         RecloseWindows windows = current.recloseWindows().migrateWindows(next.grid(), models);
         return new TableMigration(
                 models,

@@ -21,6 +21,7 @@ public final class VersionedTopology {
     private final CompiledModel compiled;
     private final GridModel model;
     private final PagedLongArray sectionVersions;
+    private final RecentMovements recentMovements;
 
     /** Null in a published version, which has no thread's context. */
     private final @Nullable TopologyState topology;
@@ -29,17 +30,24 @@ public final class VersionedTopology {
     private final @Nullable TopologyVersion publishedTopology;
 
     VersionedTopology(CompiledModel compiled, long[] sectionVersions) {
-        this(compiled, PagedLongArray.copyOf(sectionVersions), new TopologyState(compiled.getGrid()), null);
+        this(
+                compiled,
+                PagedLongArray.copyOf(sectionVersions),
+                new RecentMovements(compiled.getGrid()),
+                new TopologyState(compiled.getGrid()),
+                null);
     }
 
     private VersionedTopology(
             CompiledModel compiled,
             PagedLongArray sectionVersions,
+            RecentMovements recentMovements,
             @Nullable TopologyState topology,
             @Nullable TopologyVersion publishedTopology) {
         this.compiled = compiled;
         this.model = compiled.getGrid();
         this.sectionVersions = sectionVersions;
+        this.recentMovements = recentMovements;
         this.topology = topology;
         this.publishedTopology = publishedTopology;
     }
@@ -47,7 +55,11 @@ public final class VersionedTopology {
     /** Returns an immutable copy, which supports only {@link #openVersion}. */
     VersionedTopology publishVersion() {
         return new VersionedTopology(
-                compiled, sectionVersions.copy(), null, getTopology().publishVersion());
+                compiled,
+                sectionVersions.copy(),
+                recentMovements.copy(),
+                null,
+                getTopology().publishVersion());
     }
 
     /** Returns a usable copy of this published version. It takes over the context of {@code previous} if that fits. */
@@ -56,13 +68,13 @@ public final class VersionedTopology {
         TopologyState context = previous == null
                 ? new TopologyState(version)
                 : previous.getTopology().openVersion(version);
-        return new VersionedTopology(compiled, sectionVersions.copy(), context, null);
+        return new VersionedTopology(compiled, sectionVersions.copy(), recentMovements.copy(), context, null);
     }
 
     /** Returns a usable copy of this published version, to replace {@code predecessor}, which stays usable. */
     VersionedTopology openSuccessor(VersionedTopology predecessor) {
         TopologyState context = predecessor.getTopology().createSuccessor(requireNonNull(publishedTopology));
-        return new VersionedTopology(compiled, sectionVersions.copy(), context, null);
+        return new VersionedTopology(compiled, sectionVersions.copy(), recentMovements.copy(), context, null);
     }
 
     /**
@@ -103,6 +115,10 @@ public final class VersionedTopology {
         return requireNonNull(topology);
     }
 
+    RecentMovements getRecentMovements() {
+        return recentMovements;
+    }
+
     public long getSectionVersion(int section) {
         return sectionVersions.get(section);
     }
@@ -125,6 +141,9 @@ public final class VersionedTopology {
         Reading previous = getTopology().getReading(point);
         if (previous != reading) {
             getTopology().changeReading(point, reading, transaction.getVersion());
+            if (previous == Reading.OPEN || reading == Reading.OPEN) {
+                recentMovements.recordMovement(point, transaction.getLogTimeMs(), getTopology());
+            }
             boolean isIgnored = !model.isSwitch(point) && getTopology().isOutOfService(point);
             if (!(previous.isUnknown() && reading.isUnknown()) && !isIgnored) {
                 markPointChanged(point, transaction);
