@@ -380,6 +380,38 @@ class FieldTest {
                 .isGreaterThanOrEqualTo(6);
     }
 
+    /** G1--bus--Q0--feeder, which has the grid-following source F, the sensor V and the load D */
+    @Test
+    void stopsAGridFollowingSourceWithinTwoSecondsAndRarelyKeepsItsIslandAlive() {
+        startField(
+                new TestNetworkBuilder()
+                        .addSource("G1", "bus")
+                        .addBreaker("Q0", "bus", "feeder", CLOSED)
+                        .addFollowingSource("F", "feeder")
+                        .addLoad("D", "feeder")
+                        .addSensor("V", "feeder")
+                        .buildDefinition(),
+                false);
+        int runningCount = 0;
+        int islandCount = 0;
+
+        for (int trial = 0; trial < 300; trial++) {
+            setPosition("Q0", Indication.OPEN);
+            runningCount += gateway.values.get("V") > 0 ? 1 : 0;
+            runForMs(1_900);
+            if (gateway.values.get("V") > 0) {
+                islandCount++;
+                sendCommand(createCommand("Q0", SWITCH_STATE_CLOSED).setPermitId("permit-" + trial));
+            }
+            setPosition("Q0", Indication.CLOSED);
+            runForMs(2_000);
+        }
+
+        assertThat(runningCount).isBetween(240, 299);
+        assertThat(islandCount).isBetween(1, 15);
+        assertThat((int) field.getAccidents().count()).as("closes out of phase").isBetween(1, islandCount);
+    }
+
     private void startGrid(ModelDefinition model, boolean isManual) {
         PointCatalog catalog = new PointCatalog(model);
         field = new Field(

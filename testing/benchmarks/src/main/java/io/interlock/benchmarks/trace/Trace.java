@@ -15,6 +15,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.ModelFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -54,6 +55,8 @@ record Trace(GridModel model, List<Event> events) {
         TRIP,
         /** A breaker, and whether its auto-reclose can still follow. */
         RECLOSE_WINDOW,
+        /** A switch, and whether it has moved in the last 3 s. Only a grid with grid-following sources has these. */
+        RECENT_MOVEMENT,
         /** The network version of the changes that follow. */
         VERSION,
         /** A command, and for a dispatch the permit id. */
@@ -73,7 +76,7 @@ record Trace(GridModel model, List<Event> events) {
 
     /**
      * {@code grid} is "generated:STATIONS:SEED", "bare:STATIONS:SEED" for the same without earthing switches and sensors,
-     * as in the French export, or "file" for the model in {@code modelFile}.
+     * as in the French export, "storm:STATIONS:SEED" for the same with {@link StormEquipment}, or "file" for the model in {@code modelFile}.
      */
     static GridModel createModel(String grid, @Nullable Path modelFile) {
         if (grid.equals("file")) {
@@ -81,7 +84,12 @@ record Trace(GridModel model, List<Event> events) {
         }
         String[] parts = grid.split(":", -1);
         ModelDefinition model = GridGenerator.generate(Integer.parseInt(parts[1]), Long.parseLong(parts[2]));
-        return GridModel.compile(parts[0].equals("bare") ? removeEarthsAndSensors(model) : model);
+        return GridModel.compile(
+                switch (parts[0]) {
+                    case "bare" -> removeEarthsAndSensors(model);
+                    case "storm" -> StormEquipment.addToModel(model);
+                    default -> model;
+                });
     }
 
     static Trace readFile(Path file, @Nullable Path modelFile) {
@@ -154,6 +162,10 @@ record Trace(GridModel model, List<Event> events) {
                 case RECLOSE_WINDOW -> {
                     boolean isReclosing = Boolean.parseBoolean(words[2]);
                     yield new Change(state -> state.setReclosing(index, isReclosing));
+                }
+                case RECENT_MOVEMENT -> {
+                    boolean isRecent = Boolean.parseBoolean(words[2]);
+                    yield new Change(state -> state.setRecentlyMoved(index, isRecent));
                 }
                 case REQUEST -> new Request(parseCommand(words), words.length > 4 ? words[4] : null);
             };

@@ -2,12 +2,15 @@ package io.interlock.benchmarks.trace;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.LineEndBreakers;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.state.table.RecentMovements;
 import io.interlock.generator.physics.Outages;
 import io.interlock.generator.physics.PhysicalGrid;
 import io.interlock.generator.storm.Storm;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,6 +39,7 @@ final class TraceField {
     private final PhysicalGrid grid;
     private final BitSet silentStations = new BitSet();
     private final BitSet autoReclosingBreakers = new BitSet();
+    private final Int2IntOpenHashMap movementCounts = new Int2IntOpenHashMap();
     private final BitSet badDevices = new BitSet();
     private final BitSet travelingDevices = new BitSet();
     private final Int2ObjectMap<List<Runnable>> completionsByStation = new Int2ObjectOpenHashMap<>();
@@ -185,7 +189,19 @@ final class TraceField {
     }
 
     private void reportPoint(int point) {
-        writer.writeReading(point, computeReading(point));
+        Reading reading = computeReading(point);
+        if (model.hasFollowingSources()
+                && model.getNode2(point) != IdIndex.ABSENT
+                && (reading == Reading.OPEN) != (writer.getState().getReading(point) == Reading.OPEN)) {
+            int count = movementCounts.addTo(point, 1) + 1;
+            writer.writeRecentMovement(point, true);
+            events.scheduleEvent(RecentMovements.DURATION_MS, () -> {
+                if (movementCounts.get(point) == count) {
+                    writer.writeRecentMovement(point, false);
+                }
+            });
+        }
+        writer.writeReading(point, reading);
     }
 
     private Reading computeReading(int point) {

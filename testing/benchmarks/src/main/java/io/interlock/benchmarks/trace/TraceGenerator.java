@@ -24,6 +24,9 @@ public final class TraceGenerator implements Callable<Integer> {
     @Nullable
     Path modelFile;
 
+    @Option(names = "--storm-equipment", description = "Add grid-following sources to the generated grid.")
+    boolean hasStormEquipment;
+
     @Option(names = "--seconds", description = "The virtual duration.")
     int durationSeconds = 20;
 
@@ -44,7 +47,8 @@ public final class TraceGenerator implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        String grid = modelFile == null ? "generated:" + stationCount + ":" + seed : "file";
+        String grid =
+                modelFile == null ? (hasStormEquipment ? "storm:" : "generated:") + stationCount + ":" + seed : "file";
         GridModel model = Trace.createModel(grid, modelFile);
         double scale = (double) model.getStations().size() / HardCase.STATION_COUNT;
         TraceTimeline events = new TraceTimeline(1_000L * durationSeconds);

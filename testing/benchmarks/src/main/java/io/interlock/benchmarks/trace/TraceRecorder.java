@@ -12,6 +12,7 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
@@ -104,6 +105,10 @@ public final class TraceRecorder implements Callable<Integer> {
             }
             source = state;
             changeCount = state.getChangeCount();
+            keys.intStream()
+                    .map(state::findPoint)
+                    .filter(point -> point != IdIndex.ABSENT && model.isSwitch(point))
+                    .forEach(device -> writer.writeRecentMovement(device, state.hasQualifier(device)));
             IntSortedSet points = keys.headSet(state.getNodeKey(0));
             points.forEach(point -> writePermitChanges(point, state.getOutstanding(point)));
             points.forEach(point -> writer.writeReading(point, state.getReading(point)));

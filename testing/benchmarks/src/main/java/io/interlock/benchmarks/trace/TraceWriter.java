@@ -57,6 +57,13 @@ final class TraceWriter implements AutoCloseable {
         writeEvent(EventType.RECLOSE_WINDOW, breaker, isReclosing);
     }
 
+    /** Writes nothing if {@code device} already has that flag, or the model keeps none. */
+    void writeRecentMovement(int device, boolean isRecent) {
+        if (state.getModel().hasFollowingSources() && state.hasQualifier(device) != isRecent) {
+            writeEvent(EventType.RECENT_MOVEMENT, device, isRecent);
+        }
+    }
+
     void writeHold(int section, boolean isHeld) {
         writeEvent(EventType.HOLD, section, isHeld);
     }

@@ -63,6 +63,7 @@ public final class Grid {
     private final Map<String, Line> lines = new LinkedHashMap<>();
     private final Map<String, Long> autoRecloseMsByBreaker = new HashMap<>();
     private final BitSet sourceNodes = new BitSet();
+    private final BitSet followingNodes = new BitSet();
     private final BitSet loadNodes = new BitSet();
 
     public Grid(JsonNode model) {
@@ -93,7 +94,7 @@ public final class Grid {
         Map<String, Integer> firstInfeeds = new HashMap<>();
         for (JsonNode source : model.path("sources")) {
             int node = getNodeIndex(source.path("node").asText());
-            sourceNodes.set(node);
+            (source.path("gridFollowing").asBoolean() ? followingNodes : sourceNodes).set(node);
             if (source.hasNonNull("externalNetwork")) {
                 addEdge(
                         firstInfeeds.computeIfAbsent(
@@ -181,8 +182,14 @@ public final class Grid {
         return nodes.get(node).points();
     }
 
+    /** Returns whether {@code node} has a grid-forming source. */
     public boolean hasSource(int node) {
         return sourceNodes.get(node);
+    }
+
+    /** Returns whether {@code node} has a source, even a grid-following one. */
+    boolean hasAnySource(int node) {
+        return sourceNodes.get(node) || followingNodes.get(node);
     }
 
     public boolean hasLoad(int node) {

@@ -18,14 +18,14 @@ public record HoldOracle(World world, Grid.Point device, boolean isClose) {
         return removesIsolation() ? Optional.of("closes at the zone of an isolated, held section") : Optional.empty();
     }
 
-    /** Only a modeled source counts as supply of the held side, so that induced voltage cannot defeat a hold. */
+    /** Only a grid-forming source counts as supply of the held side, so that induced voltage cannot defeat a hold. */
     private boolean energizesSection() {
         World before = world.withValue(device, Value.OFF);
         Grid grid = world.grid();
         return device.testEitherSide(
                 (near, far) -> !before.reachesPossibly(far, node -> grid.hasSource(node) || node == near)
                         && before.reachesCertainly(far, world.hasHold())
-                        && before.reachesCertainly(near, node -> grid.hasSource(node) || world.hasLiveSensor(node)));
+                        && before.reachesCertainly(near, node -> grid.hasAnySource(node) || world.hasLiveSensor(node)));
     }
 
     private boolean removesIsolation() {
@@ -50,7 +50,7 @@ public record HoldOracle(World world, Grid.Point device, boolean isClose) {
     }
 
     private boolean reachesIsolatedHold(int start, World connections, World zones) {
-        return !zones.reachesPossibly(start, world.grid()::hasSource)
+        return !zones.reachesPossibly(start, world.grid()::hasAnySource)
                 && connections.reachesCertainly(
                         start,
                         node -> world.hasHold().test(node)

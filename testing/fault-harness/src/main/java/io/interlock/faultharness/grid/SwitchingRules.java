@@ -100,7 +100,7 @@ public final class SwitchingRules {
         return isClose
                 && device.testEitherSide((near, far) -> !world.reachesPossibly(far, world::mayBeLive)
                         && world.reachesCertainly(far, isTarget)
-                        && world.reachesCertainly(near, grid::hasSource));
+                        && world.reachesCertainly(near, grid::hasAnySource));
     }
 
     private boolean exposesEarth() {
@@ -130,7 +130,7 @@ public final class SwitchingRules {
     private boolean switchesCurrentOf(IntPredicate drawsCurrent) {
         return !connectsTerminals(edge -> edge.device() != null && world.getValue(edge) != Value.OFF)
                 && device.testEitherSide((near, far) ->
-                        world.reachesCertainly(far, drawsCurrent) && world.reachesCertainly(near, grid::hasSource));
+                        world.reachesCertainly(far, drawsCurrent) && world.reachesCertainly(near, grid::hasAnySource));
     }
 
     private boolean connectsTerminals(Predicate<Grid.Edge> isConducting) {

@@ -64,11 +64,11 @@ public record World(
     private IntPredicate findSeparableInfeeds(int node, IntPredicate hasLoad) {
         Set<Integer> inseparableNodes =
                 grid.findReachableNodes(node, edge -> edge.device() == null && edge.kind() != Grid.Kind.EXTERNAL);
-        return other -> grid.hasSource(other) || (hasLoad.test(other) && !inseparableNodes.contains(other));
+        return other -> grid.hasAnySource(other) || (hasLoad.test(other) && !inseparableNodes.contains(other));
     }
 
     boolean hasSourceOrLoad(int node) {
-        return grid.hasSource(node) || grid.hasLoad(node);
+        return grid.hasAnySource(node) || grid.hasLoad(node);
     }
 
     boolean hasLiveSensor(int node) {
@@ -76,7 +76,7 @@ public record World(
     }
 
     boolean mayBeLive(int node) {
-        return grid.hasSource(node) || hasLiveSensor(node) || hasPoint(node, Grid.Kind.SENSOR, Value.UNKNOWN);
+        return grid.hasAnySource(node) || hasLiveSensor(node) || hasPoint(node, Grid.Kind.SENSOR, Value.UNKNOWN);
     }
 
     boolean isEarthed(int node) {

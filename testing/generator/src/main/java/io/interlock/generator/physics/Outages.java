@@ -50,14 +50,14 @@ public final class Outages {
         return breakers.stream().map(index -> model.switches().get(index).id()).toList();
     }
 
-    /** Trips the sources in, and the lines into, a contiguous 40% of the stations. */
+    /** Trips the grid-forming sources in, and the lines into, a contiguous 40% of the stations. */
     public void blackOutRegion(RandomGenerator random) {
         List<String> center = pickSample(findSourceStationsOfLargestIsland(), 1, random);
         Map<String, Integer> regions =
                 growRegions(center, Math.round(model.stations().size() * BLACKOUT_FRACTION), this::isLive);
         tripLinesBetweenRegions(regions);
         for (ModelDefinition.Source source : model.sources()) {
-            if (regions.containsKey(getStationOfNode(source.node()))) {
+            if (!source.gridFollowing() && regions.containsKey(getStationOfNode(source.node()))) {
                 tripZone(source.node());
             }
         }
@@ -95,7 +95,7 @@ public final class Outages {
                 .max(Comparator.comparingInt(BitSet::cardinality))
                 .orElseGet(BitSet::new);
         return model.sources().stream()
-                .filter(source -> island.get(physics.getNodeIndex(source.node())))
+                .filter(source -> !source.gridFollowing() && island.get(physics.getNodeIndex(source.node())))
                 .map(source -> getStationOfNode(source.node()))
                 .distinct()
                 .toList();

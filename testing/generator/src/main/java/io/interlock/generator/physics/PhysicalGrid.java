@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The true contact state of every device, and the live nodes that follow from it. It is two-valued: uncertainty exists
- * only in readings. Nodes and devices are indexes into the lists of the model.
+ * only in readings. Nodes and devices are indexes into the lists of the model. A grid-following source energizes nothing
+ * unless the caller, who has the clock, {@linkplain #setRunning keeps it running}.
  */
 public final class PhysicalGrid {
     private final Wiring wiring;
     private final boolean[] isClosed;
     private final boolean[] isLive;
+    private final BitSet runningNodes = new BitSet();
     private final ConductorSearch traversal;
     private final ConductorSearch oppositeTraversal;
 
@@ -74,6 +76,27 @@ public final class PhysicalGrid {
                 && !(reachesSource(first, otherEdges) && reachesSource(second, otherEdges))) {
             traversal.forEachVisitedNode(toggleNode);
         }
+    }
+
+    public boolean hasFollowingSource(int node) {
+        return wiring.followingNodes.get(node);
+    }
+
+    /** Sets whether the grid-following source at {@code node} holds up the voltage, and passes each node that became live or dead to {@code nodeListener}. */
+    public void setRunning(int node, boolean isRunning, IntConsumer nodeListener) {
+        runningNodes.set(node, isRunning);
+        if (isLive[node] != isRunning && (isRunning || !reachesSource(node, this::isConducting))) {
+            traversal.forEachReachableNode(node, this::isConducting, reached -> {
+                isLive[reached] = isRunning;
+                nodeListener.accept(reached);
+            });
+        }
+    }
+
+    /** Returns whether {@code node} reaches a load, but no grid-forming source. */
+    public boolean isLoadedIsland(int node) {
+        return !traversal.findNode(node, this::isConducting, wiring.sourceNodes::get)
+                && traversal.findNode(node, this::isConducting, wiring.loadNodes::get);
     }
 
     /**
@@ -173,11 +196,11 @@ public final class PhysicalGrid {
     }
 
     private boolean reachesSource(int node, IntPredicate isUsable) {
-        return traversal.findNode(node, isUsable, wiring.sourceNodes::get);
+        return traversal.findNode(node, isUsable, other -> wiring.sourceNodes.get(other) || runningNodes.get(other));
     }
 
     private boolean hasSourceOrLoad(int node) {
-        return wiring.sourceNodes.get(node) || wiring.loadNodes.get(node);
+        return wiring.sourceNodes.get(node) || hasFollowingSource(node) || wiring.loadNodes.get(node);
     }
 
     private boolean hasClosedEarth(int node) {

@@ -23,7 +23,10 @@ final class Wiring {
     final SwitchKind[] deviceKinds;
     final int[] firstTerminals;
     final int[] secondTerminals;
+    /** The nodes of grid-forming sources. */
     final BitSet sourceNodes = new BitSet();
+
+    final BitSet followingNodes = new BitSet();
     final BitSet loadNodes = new BitSet();
     /** The edges of node {@code n} are {@code [edgeOffsets[n], edgeOffsets[n + 1])}. */
     final int[] edgeOffsets;
@@ -85,7 +88,7 @@ final class Wiring {
         Map<String, Integer> firstInfeeds = new HashMap<>();
         for (ModelDefinition.Source source : sources) {
             int node = getNodeIndex(source.node());
-            sourceNodes.set(node);
+            (source.gridFollowing() ? followingNodes : sourceNodes).set(node);
             if (source.externalNetwork() != null) {
                 int firstInfeed = firstInfeeds.computeIfAbsent(source.externalNetwork(), network -> node);
                 edges.add(new Edge(firstInfeed, node, EXTERNAL_NETWORK));

@@ -37,6 +37,7 @@ final class FieldEquipment {
     private final boolean isManual;
     private final PhysicalGrid physics;
     private final TripHistory trips;
+    private final Inverters inverters;
     private final EventLoop loop;
     private final Consumer<FieldEvent> eventListener;
     private final ObjIntConsumer<FieldPoint> publisher;
@@ -63,6 +64,7 @@ final class FieldEquipment {
         }
         physics = new PhysicalGrid(catalog.getModel(), index -> (storedValues.get(index) & IS_CLOSED) != 0);
         trips = new TripHistory(physics);
+        inverters = new Inverters(physics, environment, this::publishSensors);
         catalog.getDevices().forEach(this::recordDevice);
         for (Sensor sensor : catalog.getSensors()) {
             sensorsByNode
@@ -185,17 +187,22 @@ final class FieldEquipment {
     private void storeDevice(Device device, int bits) {
         storedValues.put(device.index(), IS_STORED | bits);
         boolean closed = (bits & IS_CLOSED) != 0;
-        List<Sensor> changedSensors = new ArrayList<>();
-        physics.setClosed(
-                device.index(), closed, node -> changedSensors.addAll(sensorsByNode.getOrDefault(node, List.of())));
+        List<Integer> changedNodes = new ArrayList<>();
+        physics.setClosed(device.index(), closed, changedNodes::add);
         // A station reports the voltage first, so that a completed command never precedes its effect.
-        changedSensors.forEach(this::publishSensor);
+        if (closed || !inverters.sustainVoltage(changedNodes)) {
+            changedNodes.forEach(this::publishSensors);
+        }
         publishDevice(device);
     }
 
     private void publishDevice(Device device) {
         recordDevice(device);
         publisher.accept(device, getReportedValue(device));
+    }
+
+    private void publishSensors(int node) {
+        sensorsByNode.getOrDefault(node, List.of()).forEach(this::publishSensor);
     }
 
     private void publishSensor(Sensor sensor) {

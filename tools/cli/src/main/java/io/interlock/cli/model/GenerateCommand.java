@@ -44,7 +44,8 @@ final class GenerateCommand implements Callable<Integer> {
 
     @Option(
             names = "--storm-equipment",
-            description = "Give the breakers at line ends an auto-reclose of 30 s, as a restoration does.")
+            description =
+                    "Give the breakers at line ends an auto-reclose of 30 s, and every fourth station a grid-following source, as a restoration does.")
     private boolean hasStormEquipment;
 
     @Option(names = "--output", paramLabel = "FILE", required = true, description = "The model file to write.")
@@ -58,7 +59,8 @@ final class GenerateCommand implements Callable<Integer> {
         ModelDefinition model = primaryCount == null
                 ? GridGenerator.generate(stationCount, seed)
                 : RadialGridGenerator.generate(primaryCount, seed);
-        ModelFiles.write(outputFile, hasStormEquipment ? StormEquipment.addToModel(model) : model);
+        model = hasStormEquipment ? StormEquipment.addToModel(model) : model;
+        ModelFiles.write(outputFile, model);
         spec.commandLine()
                 .getOut()
                 .printf(

@@ -34,6 +34,8 @@ public enum ImportWarning {
     BOTH_ENDS_ON_ONE_NODE("Equipment with both ends on one node got an auxiliary node that is joined to the first."),
     AUTO_RECLOSE_ASSUMED(
             "These reclosers and breakers at line ends are assumed to reclose within 30 s of a trip, unless an overlay sets auto_reclose_ms."),
+    GRID_FOLLOWING_ASSUMED(
+            "These wind and solar generators are assumed to stop after losing the grid; in an overlay, set grid_following to no on those that can form an island."),
     POSITION_MISSING("Switches without a position in the source are normally closed."),
     POSITION_NOT_NORMAL("These switches were not in their normal position (Switch.normalOpen), which the model keeps."),
     INFEED_LOAD(

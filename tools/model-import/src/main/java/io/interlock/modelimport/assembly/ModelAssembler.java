@@ -84,18 +84,7 @@ public final class ModelAssembler {
             case EARTHING_SWITCH -> emitSwitch(item, SwitchKind.EARTHING_SWITCH, nodes);
             case LINE -> model.addLine(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case TRANSFORMER -> model.addTransformer(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
-            case SOURCE -> {
-                // A row for a class would make a DC link, or an island without that source, synchronous with the AC
-                // neighbors.
-                Optional<OverlayRow> row = network.hasWarning(ImportWarning.DC_BOUNDARY_SOURCE, item)
-                                || (network.hasWarning(ImportWarning.BOUNDARY_UNCONFIRMED, item)
-                                        && !network.isEnabled(Setting.INFEED, item, false))
-                        ? network.findRow(Setting.EXTERNAL_NETWORK, item, List.of())
-                        : network.findRow(Setting.EXTERNAL_NETWORK, item);
-                String externalNetwork = row.map(OverlayRow::value).orElse(null);
-                emitAtEachNode(
-                        item, nodes, (id, node) -> model.addSource(new Source(id, item.name(), node, externalNetwork)));
-            }
+            case SOURCE -> emitSource(item, nodes);
             case LOAD, SHUNT -> {
                 boolean isCustomer = network.isEnabled(Setting.CUSTOMER, item, item.role() == EquipmentRole.LOAD);
                 emitAtEachNode(item, nodes, (id, node) -> model.addLoad(new Load(id, item.name(), node, !isCustomer)));
@@ -108,6 +97,35 @@ public final class ModelAssembler {
             }
             case BUSBAR, CONNECTION, EARTH, PART_OF_LINE, DC_LINK, REPLACED_BY_NEIGHBOR, REMOVED -> {}
         }
+    }
+
+    private void emitSource(Equipment item, List<Node> nodes) {
+        boolean isWindOrSolar = network.hasClass(SourceNetwork.WIND_OR_SOLAR_CLASS, item);
+        // A row for a class must not make a conventional generator or a tie line stop counting as a supply.
+        Optional<OverlayRow> followingRow = isWindOrSolar
+                ? network.findRow(Setting.GRID_FOLLOWING, item)
+                : network.findRow(Setting.GRID_FOLLOWING, item, List.of());
+        boolean isFollowing = followingRow.map(OverlayRow::isEnabled).orElse(isWindOrSolar);
+        if (isFollowing && followingRow.isEmpty()) {
+            network.addWarning(ImportWarning.GRID_FOLLOWING_ASSUMED, item.id());
+        }
+        // A row for a class would make a DC link, or an island without that source, synchronous with the AC neighbors.
+        boolean needsOwnRow = isFollowing
+                || network.hasWarning(ImportWarning.DC_BOUNDARY_SOURCE, item)
+                || (network.hasWarning(ImportWarning.BOUNDARY_UNCONFIRMED, item)
+                        && !network.isEnabled(Setting.INFEED, item, false));
+        Optional<OverlayRow> row = needsOwnRow
+                ? network.findRow(Setting.EXTERNAL_NETWORK, item, List.of())
+                : network.findRow(Setting.EXTERNAL_NETWORK, item);
+        if (isFollowing && row.isPresent()) {
+            throw new InvalidInputException(row.get().getLabel()
+                    + ": the source is grid-following; set grid_following to no, or remove this row");
+        }
+        String externalNetwork = row.map(OverlayRow::value).orElse(null);
+        emitAtEachNode(
+                item,
+                nodes,
+                (id, node) -> model.addSource(new Source(id, item.name(), node, externalNetwork, isFollowing)));
     }
 
     /** A converter or a shunt may have a second terminal. {@code emitter} receives an element id and a node id. */

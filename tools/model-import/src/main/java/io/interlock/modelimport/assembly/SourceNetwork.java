@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The network as a reader found it. The assembly steps rewrite its equipment in place and never remove any. */
 public final class SourceNetwork {
+    static final String WIND_OR_SOLAR_CLASS = "wind_or_solar";
+
     private static final int MAX_REPORTED_ERRORS = 20;
 
     /** The station and voltage of a node. A tap or a boundary point may lack either. */
@@ -91,6 +93,11 @@ public final class SourceNetwork {
     @Nullable
     Integer findRecloseTimeMs(String id) {
         return recloseTimesMsById.get(id);
+    }
+
+    /** Records that the export shows the source {@code id} as a wind or solar generator, and as nothing else. */
+    public void markWindOrSolar(String id) {
+        addClass(WIND_OR_SOLAR_CLASS, id);
     }
 
     public void setNodeName(String node, String name) {

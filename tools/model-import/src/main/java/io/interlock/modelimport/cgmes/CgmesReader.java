@@ -63,6 +63,7 @@ public final class CgmesReader {
             dataset.readDocument(documents.get(index));
         }
         new CgmesReader(dataset, target).addObjects();
+        WindAndSolarFinder.markSources(dataset, target);
         BoundaryResolver.resolveBoundaries(dataset, target);
     }
 

@@ -120,7 +120,10 @@ final class CimDataset {
             return;
         }
         String storedValue = object.putValueIfAbsent(property, value);
-        if (!storedValue.equals(value) && property != CimProperty.NAME && property != CimProperty.DESCRIPTION) {
+        if (!storedValue.equals(value) && property == CimProperty.CONNECTION_UNIT) {
+            // A further unit may be a battery, so the connection's kind is unclear.
+            object.replaceValue(property, "");
+        } else if (!storedValue.equals(value) && property != CimProperty.NAME && property != CimProperty.DESCRIPTION) {
             throw cursor.createError(object.getLabel() + ": " + property.getLocalName() + " is both '" + storedValue
                     + "' and '" + value + "'; import one version of each profile");
         }

@@ -44,6 +44,10 @@ final class CimObject {
         return values.computeIfAbsent(property, unused -> value);
     }
 
+    void replaceValue(CimProperty property, String value) {
+        values.put(property, value);
+    }
+
     @Nullable
     String findValue(CimProperty property) {
         return values.get(property);

@@ -34,6 +34,8 @@ enum CimProperty {
     CLAMP_SEGMENT("Clamp.ACLineSegment"),
     CUT_SEGMENT("Cut.ACLineSegment"),
     GENERATING_UNIT("RotatingMachine.GeneratingUnit"),
+    UNIT_CONNECTION("PowerElectronicsUnit.PowerElectronicsConnection"),
+    CONNECTION_UNIT("PowerElectronicsConnection.PowerElectronicsUnit"),
     ASYNCHRONOUS_MACHINE_TYPE("AsynchronousMachine.asynchronousMachineType"),
     CONSUMER_POWER("EnergyConsumer.p"),
     CONSUMER_FIXED_POWER("EnergyConsumer.pfixed"),

@@ -3,6 +3,8 @@ package io.interlock.modelimport.iidm;
 import com.powsybl.commons.report.ReportNode;
 import com.powsybl.iidm.network.BoundaryLine;
 import com.powsybl.iidm.network.Connectable;
+import com.powsybl.iidm.network.EnergySource;
+import com.powsybl.iidm.network.Generator;
 import com.powsybl.iidm.network.Identifiable;
 import com.powsybl.iidm.network.IdentifiableType;
 import com.powsybl.iidm.network.Load;
@@ -133,7 +135,8 @@ public final class IidmReader {
                 addEquipment(object, isDcLink((TieLine) object) ? EquipmentRole.DC_LINK : EquipmentRole.LINE);
             case TWO_WINDINGS_TRANSFORMER, THREE_WINDINGS_TRANSFORMER ->
                 addEquipment(object, EquipmentRole.TRANSFORMER);
-            case GENERATOR, BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
+            case GENERATOR -> addGenerator((Generator) object);
+            case BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
                 addEquipment(object, EquipmentRole.SOURCE);
             case LOAD -> addLoad((Load) object);
             case SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, EquipmentRole.SHUNT);
@@ -159,6 +162,13 @@ public final class IidmReader {
         if (!isSource
                 && (load.getP0() < 0 || load.getTerminal().getP() < 0 || className.equals("AsynchronousMachine"))) {
             target.addWarning(ImportWarning.INFEED_LOAD, load.getId());
+        }
+    }
+
+    private void addGenerator(Generator generator) {
+        addEquipment(generator, EquipmentRole.SOURCE);
+        if (generator.getEnergySource() == EnergySource.WIND || generator.getEnergySource() == EnergySource.SOLAR) {
+            target.markWindOrSolar(generator.getId());
         }
     }
 

@@ -14,6 +14,8 @@ public enum Setting {
     /** The longest time from a trip of a breaker to its automatic reclose, or whether it has one. */
     AUTO_RECLOSE_MS,
     EXTERNAL_NETWORK,
+    /** Whether a source stops after losing the grid. */
+    GRID_FOLLOWING,
     /** Whether a load or shunt supplies customers. */
     CUSTOMER,
     /** Whether a load or an unconfirmed boundary can feed in, which makes it a source. */

@@ -64,6 +64,12 @@ public final class NodeGraph {
                 .map(model::getNode1);
     }
 
+    public boolean hasSensorInService(int node) {
+        return model.getShuntPoints(node)
+                .intStream()
+                .anyMatch(point -> !model.isSwitch(point) && !topology.isOutOfService(point));
+    }
+
     boolean isLiveSensor(int sensor) {
         return topology.getReading(sensor) == Reading.LIVE && !topology.isOutOfService(sensor);
     }

@@ -37,6 +37,7 @@ final class Energizer {
     private final BitSet uncertainNodes = new BitSet();
     private final Sectionalizer sectionalizer;
     private final UnknownSwitchRelief relief;
+    private final FollowingSourceRelief sourceRelief;
     /** The nodes of sources that supply no load, now or in the normal state: plants that are off. */
     private final BitSet idleSourceNodes;
 
@@ -49,6 +50,7 @@ final class Energizer {
         study = plan.getStudy();
         sectionalizer = new Sectionalizer(plan, blockers, routeNodes::get);
         relief = new UnknownSwitchRelief(plan, blockers, routeNodes::get);
+        sourceRelief = new FollowingSourceRelief(plan, blockers, routeNodes::get);
         normallySuppliedNodes = graph.markRegion(graph.getSourceNodes(), graph::isNormallyClosed);
         idleSourceNodes = study.copyEnergizedNodes();
         idleSourceNodes.andNot(graph.markRegion(
@@ -185,7 +187,7 @@ final class Energizer {
 
     private boolean closeSwitch(Hop hop) {
         int firstStep = plan.getStepCount();
-        if (!plan.moveDevice(hop.device(), Action.CLOSE)) {
+        if (!closeWithoutFollowingSources(hop)) {
             PlanBuilder.Obstacle refusal = plan.getObstacle();
             // Opening breakers only moves a conflict with a command in doubt to their closing, at a high search cost.
             boolean isConflict =
@@ -202,6 +204,21 @@ final class Energizer {
                 plan.getStepsFrom(firstStep).stream()
                         .flatMapToInt(step -> step.changedNodes().intStream())));
         return true;
+    }
+
+    /** Closes the switch of {@code hop}, after disconnecting the grid-following sources beside it that are unobserved or cause a refusal. */
+    private boolean closeWithoutFollowingSources(Hop hop) {
+        BooleanSupplier close = () -> plan.moveDevice(hop.device(), Action.CLOSE);
+        if (!plan.getModel().hasFollowingSources() || graph.isClosed(hop.device())) {
+            return close.getAsBoolean();
+        }
+        IntSet area = sectionalizer.collectArea(hop.toNode());
+        if (!study.isEnergized(hop.fromNode())) {
+            area.addAll(sectionalizer.collectArea(hop.fromNode()));
+        }
+        sourceRelief.disconnectUnobservedSources(area);
+        return close.getAsBoolean()
+                || plan.trySequence(() -> sourceRelief.disconnectSources(area.intStream()) && close.getAsBoolean());
     }
 
     /** Opens the next breakers first, so that the close energizes one protection zone only, and any isolator that it needs. */

@@ -102,7 +102,9 @@ final class RestorableLoadSearch {
     }
 
     private Stream<String> listSourceNodes() {
-        return model.sources().stream().map(ModelDefinition.Source::node);
+        return model.sources().stream()
+                .filter(source -> !source.gridFollowing())
+                .map(ModelDefinition.Source::node);
     }
 
     private static boolean isNormallyClosed(Switch device) {

@@ -104,7 +104,10 @@ final class EnergizedEndSearch {
         boolean isEnded = searched.searchNodes(
                 terminal,
                 mayConduct,
-                node -> nodes.size() > nodeLimit || searched.isSupplied.test(node) || searched.hasLiveSensor(node),
+                node -> nodes.size() > nodeLimit
+                        || searched.isSupplied.test(node)
+                        || searched.hasLiveSensor(node)
+                        || searched.hasFollowingSource(node),
                 nodes);
         return isEnded && nodes.size() > nodeLimit ? Truth.UNCERTAIN : Truth.of(isEnded);
     }

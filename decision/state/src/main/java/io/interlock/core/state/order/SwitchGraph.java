@@ -155,14 +155,18 @@ final class SwitchGraph {
                 && nodes.intStream().anyMatch(this::hasSource);
     }
 
+    /** Returns whether {@code node} has a grid-forming source. */
     boolean hasSource(int node) {
-        return isContracted()
-                ? hasFeature(node, Feature.SOURCE)
-                : !model.getNodeSources(node).isEmpty();
+        return isContracted() ? hasFeature(node, Feature.SOURCE) : model.hasFormingSource(node);
+    }
+
+    /** Such a source may energize a circuit, but is no proof of a supply. */
+    boolean hasFollowingSource(int node) {
+        return isContracted() ? hasFeature(node, Feature.FOLLOWING_SOURCE) : model.hasFollowingSource(node);
     }
 
     boolean isCircuitTerminal(int node) {
-        boolean isTerminal = !model.getNodeLoads(node).isEmpty();
+        boolean isTerminal = !model.getNodeLoads(node).isEmpty() || model.hasFollowingSource(node);
         for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
             isTerminal |= !adjacency.getKind(edge).isSwitch();
         }
