@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives one {@link Storm} by applying its faults to a private copy of the grid. */
@@ -96,12 +97,18 @@ final class StormGenerator {
         }
     }
 
+    /** A grid-following source stops by itself, so its breakers stay closed. */
     private void tripDeadBreakers() {
+        Set<Integer> farmBreakers = model.sources().stream()
+                .filter(ModelDefinition.Source::gridFollowing)
+                .flatMap(source -> physics.findProtectingBreakers(physics.getNodeIndex(source.node())).stream())
+                .collect(Collectors.toSet());
         for (int device = 0; device < model.switches().size(); device++) {
             Switch definition = getSwitch(device);
             if (definition.kind() == SwitchKind.BREAKER
                     && !physics.isLive(definition.node1())
-                    && random.nextDouble() < UNDERVOLTAGE_TRIP_FRACTION) {
+                    && random.nextDouble() < UNDERVOLTAGE_TRIP_FRACTION
+                    && !farmBreakers.contains(device)) {
                 moveDevice(device, false, trippedBreakers);
             }
         }

@@ -25,9 +25,12 @@ import io.interlock.core.planning.testing.OrderRunner;
 import io.interlock.core.planning.testing.RestorationTrial;
 import io.interlock.core.planning.testing.SimulatedGrid;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.StormEquipment;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Four stations, each with a load on its busbar. S has an earthing switch.
@@ -343,6 +346,43 @@ class SupplyPlannerTest {
         }
         assertThat(restorableCount).isGreaterThan(500);
         assertThat(missedCount).isLessThanOrEqualTo(restorableCount / 100);
+    }
+
+    @Test
+    void restoresAGridWithFarmsAfterAStorm() {
+        for (int seed = 1; seed <= 3; seed++) {
+            RestorationTrial trial =
+                    new RestorationTrial(StormEquipment.addToModel(GridGenerator.generate(80, seed)), seed);
+
+            RestorationTrial.Result result = trial.executePlans(trial.createPlan());
+
+            assertThat(result.restorableCount()).isGreaterThan(50);
+            assertThat(result.missedCount()).isLessThanOrEqualTo(1);
+        }
+    }
+
+    /** G - g -(G0)- bus with load D -(W0)- grid-following source W */
+    @ParameterizedTest
+    @CsvSource({"true, G0", "false, W0 G0"})
+    void disconnectsAFarmOnlyIfNoSensorProvesThatItHasStopped(boolean hasSensor, String expectedDevices) {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addLoad("E", "g")
+                .addBreaker("G0", "g", "bus", CLOSED)
+                .addLoad("D", "bus")
+                .addBreaker("W0", "bus", "w", CLOSED)
+                .addFollowingSource("W", "w");
+        SimulatedGrid station =
+                new SimulatedGrid((hasSensor ? builder.addSensor("V", "bus") : builder).buildDefinition());
+        station.tripBreakers("G0");
+        station.releaseSwitches(List.of("G0"));
+        station.getInterlock().advanceTime(5_000);
+
+        SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), new SupplyRequest(null, null));
+        OrderRunner.runOrders(station, plan, 1);
+
+        assertThat(listDevices(plan)).containsExactly(expectedDevices.split(" "));
+        assertThat(station.listLiveLoads()).contains("D");
     }
 
     @Test

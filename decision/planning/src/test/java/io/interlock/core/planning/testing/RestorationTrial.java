@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 /** A grid after the restoration scenario's storm, with all trips released. */
 public final class RestorationTrial {
     private static final int SILENT_PERCENT = 20;
+    /** The time after which no tripped breaker may still reclose. */
+    private static final long RECLOSE_DELAY_MS = ModelDefinition.Switch.DEFAULT_AUTO_RECLOSE_MS + 5_000;
     // The scenario has 500 holds and 1,000 tags on 38,000 switches.
     private static final int SWITCHES_PER_HOLD = 76;
     private static final int SWITCHES_PER_TAG = 38;
@@ -46,6 +48,9 @@ public final class RestorationTrial {
         grid = new SimulatedGrid(model);
         storm = Storm.generate(model, SILENT_PERCENT, seed);
         storm.getChangedPositions().forEach(grid::moveInField);
+        if (model.switches().stream().anyMatch(device -> device.autoRecloseMs() != null)) {
+            grid.getInterlock().advanceTime(RECLOSE_DELAY_MS);
+        }
         grid.releaseSwitches(storm.trippedBreakers());
         storm.holdNodes().stream()
                 .limit(model.switches().size() / SWITCHES_PER_HOLD)

@@ -56,7 +56,7 @@ class CircuitSearchTest {
         int findingCount = 0;
         for (int seed = 0; seed < Integer.getInteger("circuits.seeds", 1_500); seed++) {
             Random random = new Random(seed);
-            TopologyState topology = new TopologyState(createRandomModel(random));
+            TopologyState topology = new TopologyState(createRandomModel(random, seed % 3 == 0));
             GridModel model = topology.getModel();
             topology.getKernel().getGraphs().setNodeStepLimit(random.nextInt(8));
             for (int round = 0; round < 10; round++) {
@@ -83,7 +83,7 @@ class CircuitSearchTest {
     }
 
     /** Up to 30 stations in a tree with a few loops. The search examines the first 128 nodes of a region in any case. */
-    private static GridModel createRandomModel(Random random) {
+    private static GridModel createRandomModel(Random random, boolean hasFollowingSources) {
         TestNetworkBuilder builder = new TestNetworkBuilder();
         int nodesPerStation = 3 + random.nextInt(12);
         int nodeCount = nodesPerStation * (1 + random.nextInt(30));
@@ -110,6 +110,9 @@ class CircuitSearchTest {
             }
             if (random.nextInt(sourcePeriod) == 0) {
                 builder.addSource("G" + index, node);
+            }
+            if (hasFollowingSources && random.nextInt(8) == 0) {
+                builder.addFollowingSource("W" + index, node);
             }
             if (random.nextInt(sensorPeriod) == 0) {
                 builder.addSensor("V" + index, node);
