@@ -54,6 +54,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Limits on readers](read-limits.md)
 - [Real IEC 104 outstations](real-outstations.md)
 - [Anticipating a reclose](reclosing.md)
+- [Grid-following sources](grid-following.md)
 - [One set of records for the API, the log and the wire](record-encoding.md)
 - [Recovery from bad disks](recovery.md)
 - [Refusal texts](refusal-texts.md)

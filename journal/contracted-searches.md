@@ -99,4 +99,3 @@ exposures were too wide. The latitude for ISSUED permits is not used. Its cases 
 - **Two disjoint paths through a silent area** are still routed greedily and split on collisions. A flow on the coarse graph would find the cut vertex. `undecided.trace.gz` has a case.
 - **Point splits do not backjump,** which caused the other undecided request.
 - **Regions** are a fifth of a restoration. `RecloseCheck` searches them again for each close.
-- `ExposureTable` uses 63 of its 64 groups.

@@ -132,7 +132,10 @@ final class StationGraphBuilder {
 
     private Terminal createInjection(SymbolKind kind, IdIndex ids, int index) {
         Equipment equipment = Equipment.of(kind, ids.getId(index), ids.getName(index));
-        return new Terminal(equipment, removeStationName(equipment.name()), "", kind == SymbolKind.SOURCE);
+        boolean isSource = kind == SymbolKind.SOURCE;
+        boolean isFollowing = isSource && model.getDefinition().sources().get(index).gridFollowing();
+        return new Terminal(
+                equipment, removeStationName(equipment.name()), isFollowing ? "grid-following" : "", isSource);
     }
 
     private String removeStationName(String name) {
