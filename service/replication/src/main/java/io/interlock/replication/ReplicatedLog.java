@@ -1,5 +1,6 @@
 package io.interlock.replication;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,4 +69,10 @@ public interface ReplicatedLog {
      * collector pauses can exceed the normal timeout. Thread-safe.
      */
     void setLeaderTimeoutExtended(boolean isExtended);
+
+    /**
+     * Lets this replica, as the leader, demote voters that have been absent for the positive {@code delay}. Release 4.0.0
+     * cannot read such an entry, so every member must run a later one. Thread-safe.
+     */
+    void enableDemotion(Duration delay);
 }

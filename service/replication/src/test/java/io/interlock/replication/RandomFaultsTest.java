@@ -3,6 +3,7 @@ package io.interlock.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.storage.SimulatedStorage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ class RandomFaultsTest {
 
     private boolean isChangingMembership;
     private boolean hasShortFaults;
+    private boolean isDemoting;
 
     static LongStream listSeeds() {
         return listSeeds(100);
@@ -63,21 +65,32 @@ class RandomFaultsTest {
         runSimulation(seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("listFewSeeds")
+    void keepsOneHistoryWhileAbsentVotersAreDemoted(long seed) {
+        isDemoting = true;
+        isChangingMembership = seed % 4 == 3;
+        hasShortFaults = seed % 4 == 2;
+        runSimulation(seed);
+    }
+
     @Test
     void repeatsTheExecutionOfASeed() {
         assertThat(new RandomFaultsTest().runSimulation(7)).isEqualTo(runSimulation(7));
     }
 
     private long runSimulation(long seed) {
-        cluster = new SimulatedLogCluster(seed, isChangingMembership ? 5 : new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
+        cluster = new SimulatedLogCluster(
+                seed, isChangingMembership || isDemoting ? 5 : new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
         random = cluster.world.createRandom();
+        cluster.demotionDelay = isDemoting ? Duration.ofMillis(random.nextInt(5, 200)) : null;
         cluster.isExpectedFailure = message -> message.endsWith("Input/output error");
         cluster.snapshotIntervalEntries = random.nextInt(20, 400);
         cluster.snapshotBytes = random.nextInt(8) == 0 ? 100_000 : 100;
         cluster.installDurationNs = random.nextInt(100) * SimulatedLogCluster.MILLISECOND_NS;
         cluster.world.setLatency(50_000, random.nextBoolean() ? 500_000 : 10_000_000);
         if (hasShortFaults) {
-            startWithFastSuspicion(seed % 3 == 2);
+            startWithFastSuspicion(seed % 3 == 2 && !isDemoting);
         } else {
             cluster.startAll();
         }
@@ -89,6 +102,9 @@ class RandomFaultsTest {
             } else {
                 injectFault(chooseReplica());
             }
+            if (isDemoting && random.nextInt(8) == 0) {
+                loseTwoReplicas();
+            }
             checkReadBarrier(chooseReplica());
             if (isChangingMembership) {
                 requestMembership(random.nextBoolean() ? "r1" : "r2", random.nextBoolean());
@@ -97,6 +113,18 @@ class RandomFaultsTest {
         }
         healAndConverge();
         return cluster.world.getEventCount();
+    }
+
+    private void loseTwoReplicas() {
+        healAndConverge();
+        for (SimulatedLogMember replica : List.of(chooseReplica(), chooseReplica())) {
+            if (random.nextBoolean()) {
+                cluster.crashReplica(replica.id);
+            } else {
+                cluster.isolateReplica(replica.id);
+            }
+        }
+        cluster.runForMs(random.nextInt(400));
     }
 
     private void startWithFastSuspicion(boolean hasMixedReleases) {

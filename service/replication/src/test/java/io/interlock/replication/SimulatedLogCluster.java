@@ -6,6 +6,7 @@ import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.simulation.SimulatedWorld;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ final class SimulatedLogCluster {
     long installDurationNs = 5 * MILLISECOND_NS;
     /** The number of entries appended every 5 ms. */
     int loadBatchSize = 1;
+
+    /** Null disables demotion. */
+    Duration demotionDelay;
 
     /** The replicas that start with the wire format of release 4.0.0. */
     final Set<String> legacyIds = new HashSet<>();
@@ -78,6 +82,9 @@ final class SimulatedLogCluster {
         var settings = new ReplicationSettings(id, address, seeds, leaderTimeoutMs, snapshotIntervalEntries, false);
         SimulatedLogMember replica = new SimulatedLogMember(this, settings, getDisk(id));
         replicas.put(id, replica);
+        if (demotionDelay != null) {
+            replica.log.enableDemotion(demotionDelay);
+        }
         replica.process.schedulePeriodically(5 * MILLISECOND_NS, () -> {
             for (int i = 0; i < loadBatchSize && replica.leaderTerm > 0; i++) {
                 replica.appendEntry(40);

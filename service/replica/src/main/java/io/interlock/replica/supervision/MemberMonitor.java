@@ -13,11 +13,14 @@ import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.Cancellable;
+import java.time.Duration;
 import java.util.List;
 
-/** Keeps the alarm REPLICA_LOST equal to the members from which the leader has not heard for 5 s. */
+/** Keeps the alarm REPLICA_LOST equal to the members from which the leader has not heard for 5 s, and enables their demotion. */
 public final class MemberMonitor {
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(5);
+    private static final Duration DEMOTION_DELAY = Duration.ofMinutes(1);
+    private static final int DEMOTION_FORMAT_LEVEL = 5;
     private static final long CHECK_INTERVAL_NS = SECONDS.toNanos(1);
 
     private final ReplicaContext context;
@@ -40,6 +43,9 @@ public final class MemberMonitor {
 
     private void checkMembers() {
         InterlockState state = sequencer.getSpeculativeState();
+        if (context.committed().getPublishedFormatLevel() >= DEMOTION_FORMAT_LEVEL) {
+            context.environment().log().enableDemotion(DEMOTION_DELAY);
+        }
         long sinceNs = context.getLoop().getMonotonicTimeNs() - SILENCE_TIMEOUT_NS;
         ReplicationStatus status = context.environment().log().getStatus();
         List<String> silentIds = status.members().stream()

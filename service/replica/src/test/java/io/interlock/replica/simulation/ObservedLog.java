@@ -8,6 +8,7 @@ import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.simulation.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -95,6 +96,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     @Override
     public void setLeaderTimeoutExtended(boolean isExtended) {
         log.setLeaderTimeoutExtended(isExtended);
+    }
+
+    @Override
+    public void enableDemotion(Duration delay) {
+        log.enableDemotion(delay);
     }
 
     @Override

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class ConsensusNode implements PeerListener {
     private final PeerNetwork network;
     private final Quorums quorums;
     private final Fitness fitness;
+    private final Absences absences;
     private final Elections elections;
     private final FollowerCommit followerCommit;
     private final ReadIndexes readIndexes;
@@ -96,7 +98,8 @@ final class ConsensusNode implements PeerListener {
             OpenStorage storage,
             LogListener listener,
             FailureHandler failures,
-            BooleanSupplier isLeaderTimeoutExtended) {
+            BooleanSupplier isLeaderTimeoutExtended,
+            LongSupplier demotionDelayNs) {
         this.loop = environment.consensusLoop();
         this.failures = failures;
         tickPeriodNs = Ticks.computePeriodNs(settings.leaderTimeoutMs());
@@ -124,6 +127,7 @@ final class ConsensusNode implements PeerListener {
         quorums = new Quorums(raft, network);
         fitness = new Fitness(
                 raft, quorums, new StarvationDetector(loop::getMonotonicTimeNs, environment.applicationCpuTimeNs()));
+        absences = new Absences(raft, network, () -> Math.ceilDiv(demotionDelayNs.getAsLong(), tickPeriodNs));
         elections = new Elections(
                 raft,
                 durableLog,
@@ -349,6 +353,7 @@ final class ConsensusNode implements PeerListener {
         network.onTick();
         durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);
         backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);
+        absences.onTick();
         elections.onTick();
         readIndexes.onTick();
         storeWaitingSnapshot();
@@ -416,7 +421,7 @@ final class ConsensusNode implements PeerListener {
         announcedTerm = raft.getTerm();
         announcedLeader = raft.getLeader();
         Leadership endedLeadership = leadership;
-        leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums, fitness) : null;
+        leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums, fitness, absences) : null;
 
         status = statusReporter.createStatus(leadership);
         application.deliverLeaderChange(announcedTerm, status.leaderId(), raft.isLeader());

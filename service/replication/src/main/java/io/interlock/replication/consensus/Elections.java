@@ -327,7 +327,11 @@ final class Elections {
         boolean isDeferring = quorums.isSelfSuspect()
                 && leaderlessTicks < Ticks.SUSPECT_CANDIDACY_DELAY
                 && quorums.isTrustedMajority(Peer::isResponsive);
-        return raft.isVoter() && quorums.isQuorum(Peer::isResponsive) && !isDeferring && !isRollbackSuspected();
+        return raft.isVoter()
+                && quorums.isQuorum(Peer::isResponsive)
+                && quorums.canReachConfiguredMajority()
+                && !isDeferring
+                && !isRollbackSuspected();
     }
 
     /**

@@ -55,13 +55,19 @@ final class Leadership {
     private int slowDiskTicks;
     private long previousTickCommitIndex;
 
-    Leadership(RaftCore raft, GroupCommitLog durableLog, PeerNetwork network, Quorums quorums, Fitness fitness) {
+    Leadership(
+            RaftCore raft,
+            GroupCommitLog durableLog,
+            PeerNetwork network,
+            Quorums quorums,
+            Fitness fitness,
+            Absences absences) {
         this.fitness = fitness;
         this.raft = raft;
         this.quorums = quorums;
         this.term = raft.getTerm();
         this.shipper = new LogShipper(raft, durableLog, network, quorums);
-        this.membershipChanges = new MembershipChanges(raft, network, shipper);
+        this.membershipChanges = new MembershipChanges(raft, network, shipper, absences);
     }
 
     LogShipper getShipper() {
@@ -164,7 +170,7 @@ final class Leadership {
         boolean hasQuorum = quorums.isQuorum(peer -> peer.isResponsive()
                 && peer.getState().hasLeader()
                 && peer.getState().term() == term);
-        ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
+        ticksWithoutQuorum = hasQuorum && quorums.canReachConfiguredMajority() ? 0 : ticksWithoutQuorum + 1;
         if (ticksWithoutQuorum >= Ticks.QUORUM_TIMEOUT) {
             stepDown("no quorum follows it");
         }

@@ -117,8 +117,9 @@ final class LogShipper {
             return;
         }
         List<MemberId> voters = raft.getMembership().voters();
-        long majorityIndex =
-                Quorums.findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex);
+        long majorityIndex = Math.min(
+                Quorums.findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex),
+                quorums.findConfiguredMajorityIndex(this::getAcceptedIndex));
         for (MemberId voter : voters) {
             raft.setMatchIndex(voter, Math.min(computeCountedIndex(voter), majorityIndex));
         }

@@ -13,22 +13,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The leader's side of membership. Administrators only register and unregister replicas. This class changes the Raft
  * configuration, one member at a time, until it matches the registered replicas and their current disks, so a later
- * leader resumes an interrupted change.
+ * leader resumes an interrupted change. It also demotes absent voters; see journal/voter-demotion.md.
  */
 final class MembershipChanges {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipChanges.class);
     private static final int MAX_REPLICAS = 9;
+    private static final int MIN_VOTERS_AFTER_DEMOTION = 3;
     private static final int MAX_PROMOTION_LAG_ENTRIES = 1_000;
 
     private final RaftCore raft;
     private final PeerNetwork network;
     private final LogShipper shipper;
+    private final Absences absences;
     private final Map<MemberId, Long> appendedBootNonces = new HashMap<>();
     private CompletableFuture<Void> pendingRequest = CompletableFuture.completedFuture(null);
     private long pendingRequestIndex;
@@ -36,7 +40,8 @@ final class MembershipChanges {
     /** The commit index at which this leader first saw {@code registeredIds}. */
     private long registrationIndex;
 
-    MembershipChanges(RaftCore raft, PeerNetwork network, LogShipper shipper) {
+    MembershipChanges(RaftCore raft, PeerNetwork network, LogShipper shipper, Absences absences) {
+        this.absences = absences;
         this.raft = raft;
         this.network = network;
         this.shipper = shipper;
@@ -76,7 +81,11 @@ final class MembershipChanges {
     private void appendNextMembership() {
         Membership next = planNextMembership(raft.getMembership());
         if (!next.equals(raft.getMembership())) {
-            LOGGER.info("Changing the membership to voters {} and learners {}", next.voters(), next.learners());
+            LOGGER.info(
+                    "Changing the membership to voters {} and learners {}{}",
+                    next.voters(),
+                    next.learners(),
+                    next.demoted().isEmpty() ? "" : ", of which " + next.demoted() + " are demoted");
             raft.appendOperation(next);
         }
     }
@@ -106,22 +115,24 @@ final class MembershipChanges {
             registeredIds = replicaIds;
             registrationIndex = raft.getCommitIndex();
         }
-        for (MemberId voter : membership.voters()) {
-            if (!voter.equals(raft.getSelf())
-                    && !replicaIds.contains(voter.replicaId())
-                    && hasMajoritySynced(membership.withoutMember(voter).voters())) {
-                return membership.withoutMember(voter);
+        for (MemberId member : membership.listConfiguredMembers()) {
+            if (!member.equals(raft.getSelf())
+                    && !replicaIds.contains(member.replicaId())
+                    && hasMajorities(membership.withoutMember(member), this::hasSyncedRegistration)) {
+                return membership.withoutMember(member);
             }
         }
         for (MemberId learner : membership.learners()) {
             Peer peer = network.findMember(learner);
             if (peer == null || !replicaIds.contains(learner.replicaId())) {
-                return membership.withoutMember(learner);
-            }
-            if (isTrusted(peer)
+                if (!membership.demoted().contains(learner)) {
+                    return membership.withoutMember(learner);
+                }
+            } else if (isTrusted(peer)
                     && raft.getCommitIndex() - shipper.getAcceptedIndex(learner) <= MAX_PROMOTION_LAG_ENTRIES) {
                 return membership
-                        .findVoter(learner.replicaId())
+                        .findConfiguredMember(learner.replicaId())
+                        .filter(replaced -> !replaced.equals(learner))
                         .map(membership::withoutMember)
                         .orElseGet(() -> membership.withVoter(learner));
             }
@@ -134,7 +145,23 @@ final class MembershipChanges {
                 return membership.withLearner(peer.getMemberId());
             }
         }
-        return membership;
+        return planDemotion(membership);
+    }
+
+    /**
+     * The restart of any of a bare majority would leave no quorum that could clear it. With more voters present, a demotion
+     * gains nothing, and the absent one could not help in an election after its return.
+     */
+    private Membership planDemotion(Membership membership) {
+        List<MemberId> absentVoters = absences.listAbsentVoters();
+        int voterCount = membership.voters().size();
+        if (absentVoters.isEmpty()
+                || voterCount <= MIN_VOTERS_AFTER_DEMOTION
+                || voterCount - absentVoters.size() > Quorums.computeMajoritySize(voterCount)) {
+            return membership;
+        }
+        Membership next = membership.withDemoted(absentVoters.getFirst());
+        return hasMajorities(next, shipper::isWorking) ? next : membership;
     }
 
     /**
@@ -147,11 +174,15 @@ final class MembershipChanges {
     }
 
     /** A disk can fail just before a removal is accepted. The removed replica then votes until the others can commit. */
-    private boolean hasMajoritySynced(List<MemberId> voters) {
-        return voters.stream()
-                        .filter(voter -> shipper.getAcceptedIndex(voter) >= registrationIndex)
-                        .count()
-                >= Quorums.computeMajoritySize(voters.size());
+    private boolean hasSyncedRegistration(MemberId member) {
+        return shipper.getAcceptedIndex(member) >= registrationIndex;
+    }
+
+    /** Returns whether the members that satisfy {@code isIncluded} can commit under {@code membership}. */
+    private static boolean hasMajorities(Membership membership, Predicate<MemberId> isIncluded) {
+        return Stream.of(membership.voters(), membership.listConfiguredMembers())
+                .allMatch(members ->
+                        members.stream().filter(isIncluded).count() >= Quorums.computeMajoritySize(members.size()));
     }
 
     void checkMember(String replicaId) {
@@ -166,7 +197,7 @@ final class MembershipChanges {
         if (replicaId.equals(raft.getSelf().replicaId())) {
             throw createInvalidRequest("replica " + replicaId + " is the leader; transfer leadership first");
         }
-        List<MemberId> remainingVoters = raft.getMembership().voters().stream()
+        List<MemberId> remainingVoters = raft.getMembership().listConfiguredMembers().stream()
                 .filter(voter -> !voter.replicaId().equals(replicaId))
                 .toList();
         long workingCount = remainingVoters.stream().filter(shipper::isWorking).count();

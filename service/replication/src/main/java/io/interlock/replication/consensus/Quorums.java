@@ -92,16 +92,39 @@ final class Quorums {
         return trustedCount >= computeMajoritySize(raft.getMembership().voters().size());
     }
 
-    /** Returns the highest index that a majority without a suspect replica has reached, or 0. This replica must be a voter. */
+    /** Returns whether a commit could get enough syncs from this replica and the responsive members, suspect or not. */
+    boolean canReachConfiguredMajority() {
+        List<MemberId> members = raft.getMembership().listConfiguredMembers();
+        return raft.getMembership().demoted().isEmpty()
+                || 1
+                                + listConnectedPeers(members).stream()
+                                        .filter(Peer::isResponsive)
+                                        .count()
+                        >= computeMajoritySize(members.size());
+    }
+
+    /**
+     * Returns the highest index that a majority of the configured members has synced. A demotion thus never lowers the number
+     * of disks that hold a commit. A suspect member counts: its acknowledgement covers the whole log up to that index.
+     */
+    long findConfiguredMajorityIndex(ToLongFunction<MemberId> indexGetter) {
+        List<MemberId> members = raft.getMembership().listConfiguredMembers();
+        return findSharedIndex(members, computeMajoritySize(members.size()), indexGetter);
+    }
+
+    /** Returns the highest index that a majority without a suspect replica has reached, and one of the configured members, or 0. This replica must be a voter. */
     long findTrustedMajorityIndex(long ownIndex, ToLongFunction<Peer> indexGetter) {
         List<MemberId> voters = raft.getMembership().voters();
-        return findSharedIndex(voters, computeMajoritySize(voters.size()), voter -> {
-            if (voter.equals(raft.getSelf())) {
+        ToLongFunction<MemberId> trustedIndexGetter = member -> {
+            if (member.equals(raft.getSelf())) {
                 return isSelfSuspect ? 0 : ownIndex;
             }
-            Peer peer = network.findMember(voter);
+            Peer peer = network.findMember(member);
             return peer == null || peer.getState().isSuspect() ? 0 : indexGetter.applyAsLong(peer);
-        });
+        };
+        return Math.min(
+                findSharedIndex(voters, computeMajoritySize(voters.size()), trustedIndexGetter),
+                findConfiguredMajorityIndex(trustedIndexGetter));
     }
 
     /** Returns the highest index that {@code voterCount} of {@code voters} have reached. */

@@ -17,6 +17,7 @@ import io.interlock.replication.storage.StoredState;
 import io.interlock.transport.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private volatile @Nullable LogListener listener;
     private volatile @Nullable ConsensusNode node;
     private volatile boolean isLeaderTimeoutExtended;
+    private volatile long demotionDelayNs = Long.MAX_VALUE;
     private volatile String inactiveDetail = "reading the stored log";
     private @Nullable OpenStorage storage;
     private boolean isOpeningStorage;
@@ -135,6 +137,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         isLeaderTimeoutExtended = isExtended;
     }
 
+    @Override
+    public void enableDemotion(Duration delay) {
+        demotionDelayNs = delay.toNanos();
+    }
+
     private void openStorage(MemberId newMember, LogListener newListener) throws IOException {
         Storage files = environment.storage();
         Closeable lock = files.acquireLock();
@@ -161,7 +168,14 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         }
         failures.runGuarded("cannot start the replica", () -> {
             ConsensusNode newNode = new ConsensusNode(
-                    settings, environment, stored, opened, newListener, failures, () -> isLeaderTimeoutExtended);
+                    settings,
+                    environment,
+                    stored,
+                    opened,
+                    newListener,
+                    failures,
+                    () -> isLeaderTimeoutExtended,
+                    () -> demotionDelayNs);
             node = newNode;
             newNode.start(stored.getSnapshot());
         });

@@ -7,8 +7,8 @@ import io.interlock.replication.peer.Ticks;
  * leader's own entries may have lengthened, because those would queue on the links of any leader.
  */
 final class SlowLinkDetector {
-    /** 16 Mbit/s with the default tick, which is below the required rate of a link. */
-    private static final long MIN_LINK_BYTES_PER_TICK = 10_000;
+    /** The required rate of a link: 32 KiB in half of {@code leaderTimeoutMs}. */
+    private static final long MIN_LINK_BYTES_PER_TICK = (64 << 10) / Ticks.LEADER_TIMEOUT;
 
     /** Exceeds the resolution of a round trip, which is the heartbeat interval. */
     private static final int MARGIN_TICKS = 5;

@@ -88,17 +88,20 @@ record StatusReporter(
         return lagEntries > MAX_READY_LAG_ENTRIES ? lagEntries + " committed entries are not applied yet" : "";
     }
 
-    /** Returns an empty text once the committed voters are the registered replicas with their current disks. */
+    /** Returns an empty text once the committed voters and absent demoted members are the registered replicas with their current disks. */
     private String describeMembershipChange() {
         ClusterState cluster = raft.getLog().getCluster();
         Membership membership = cluster.membership();
         Set<String> changingIds = new TreeSet<>(cluster.addresses().keySet());
-        for (MemberId voter : membership.voters()) {
+        for (MemberId voter : membership.listConfiguredMembers()) {
             if (!changingIds.remove(voter.replicaId()) || quorums.hasNewDisk(voter)) {
                 changingIds.add(voter.replicaId());
             }
         }
-        raft.getMembership().learners().forEach(learner -> changingIds.add(learner.replicaId()));
+        raft.getMembership().learners().stream()
+                .filter(learner ->
+                        !raft.getMembership().demoted().contains(learner) || network.findMember(learner) != null)
+                .forEach(learner -> changingIds.add(learner.replicaId()));
         return changingIds.isEmpty()
                 ? ""
                 : "the membership change of " + changingIds + " is not complete"
@@ -122,7 +125,11 @@ record StatusReporter(
 
     private String explainMissingLeader() {
         if (quorums.isQuorum(Peer::isResponsive)) {
-            return "no leader is known";
+            int memberCount = raft.getMembership().listConfiguredMembers().size();
+            return quorums.canReachConfiguredMajority()
+                    ? "no leader is known"
+                    : "no quorum: of " + memberCount + " replicas, " + Quorums.computeMajoritySize(memberCount)
+                            + " must be reachable";
         }
         int voterCount = raft.getMembership().voters().size();
         List<String> witnessIds =
@@ -156,7 +163,7 @@ record StatusReporter(
         return peer != null
                 ? peer.getMemberId()
                 : raft.getMembership()
-                        .findVoter(replicaId)
+                        .findConfiguredMember(replicaId)
                         .orElseGet(() -> new MemberId(replicaId, MemberId.INITIAL_DISK_ID));
     }
 }

@@ -93,6 +93,11 @@ public final class Decoder {
         return new Membership(voters, readList(this::readMemberId));
     }
 
+    /** Returns {@code membership} with the learners that {@link Encoder#writeDemoted} wrote. */
+    public Membership readDemoted(Membership membership) {
+        return new Membership(membership.voters(), membership.learners(), readList(this::readMemberId));
+    }
+
     public HardState readHardState() {
         return new HardState(readMemberId(), readLong(), readInt(), readBoolean() ? readMemberId() : null);
     }
@@ -112,6 +117,7 @@ public final class Decoder {
             case Encoder.CONFIRM_BOOT -> new Operation.ConfirmBoot(readString(), readLong());
             case Encoder.SET_ADDRESS -> new Operation.SetAddress(readString(), readString());
             case Encoder.MEMBERSHIP -> readMembership();
+            case Encoder.MEMBERSHIP_WITH_DEMOTED -> readDemoted(readMembership());
             default -> throw new CorruptDataException("unknown operation type " + type);
         };
     }

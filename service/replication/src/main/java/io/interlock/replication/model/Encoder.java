@@ -12,6 +12,7 @@ public final class Encoder {
     static final int CONFIRM_BOOT = 2;
     static final int SET_ADDRESS = 3;
     static final int MEMBERSHIP = 4;
+    static final int MEMBERSHIP_WITH_DEMOTED = 5;
 
     private static final int SPARE_BYTES = 128;
 
@@ -67,6 +68,11 @@ public final class Encoder {
         return writeString(member.replicaId()).writeLong(member.diskId());
     }
 
+    public Encoder writeDemoted(Membership membership) {
+        return writeList(membership.demoted(), this::writeMemberId);
+    }
+
+    /** Writes all but the part of {@link #writeDemoted}, which release 4.0.0 lacks. */
     public Encoder writeMembership(Membership membership) {
         return writeList(membership.voters(), this::writeMemberId)
                 .writeList(membership.learners(), this::writeMemberId);
@@ -86,7 +92,10 @@ public final class Encoder {
                 writeByte(CONFIRM_BOOT).writeString(boot.replicaId()).writeLong(boot.bootNonce());
             case Operation.SetAddress change ->
                 writeByte(SET_ADDRESS).writeString(change.replicaId()).writeString(change.address());
-            case Membership membership -> writeByte(MEMBERSHIP).writeMembership(membership);
+            case Membership membership
+            when membership.demoted().isEmpty() -> writeByte(MEMBERSHIP).writeMembership(membership);
+            case Membership membership ->
+                writeByte(MEMBERSHIP_WITH_DEMOTED).writeMembership(membership).writeDemoted(membership);
         };
     }
 

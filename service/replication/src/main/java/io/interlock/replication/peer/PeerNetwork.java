@@ -261,7 +261,7 @@ public final class PeerNetwork {
         return hello.lastPosition().equals(LogPosition.ORIGIN) == state.hasBeenVoter()
                 && isOutdatedNonMember(previous)
                 && membership
-                        .voters()
+                        .listConfiguredMembers()
                         .contains(new MemberId(previous.getMemberId().replicaId(), hello.diskId()));
     }
 

@@ -40,7 +40,7 @@ final class RaftModels {
             return operation;
         }
         return FACTORY.createUpdateRaftGroupMembersOpBuilder()
-                .setMembers(MemberEndpoint.wrapAll(membership.listMembers()))
+                .setMembers(MemberEndpoint.wrapMembers(membership))
                 .setVotingMembers(MemberEndpoint.wrapAll(membership.voters()))
                 .setEndpoint(new MemberEndpoint(membership.voters().getFirst()))
                 .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
@@ -59,6 +59,10 @@ final class RaftModels {
                 voters.stream().map(MemberEndpoint::unwrapEndpoint).toList(),
                 members.stream()
                         .filter(member -> !voters.contains(member))
+                        .map(MemberEndpoint::unwrapEndpoint)
+                        .toList(),
+                members.stream()
+                        .filter(member -> ((MemberEndpoint) member).isDemoted())
                         .map(MemberEndpoint::unwrapEndpoint)
                         .toList());
     }
@@ -146,7 +150,7 @@ final class RaftModels {
     private static RaftGroupMembersView toMembersView(Membership membership, long index) {
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(index)
-                .setMembers(MemberEndpoint.wrapAll(membership.listMembers()))
+                .setMembers(MemberEndpoint.wrapMembers(membership))
                 .setVotingMembers(MemberEndpoint.wrapAll(membership.voters()))
                 .build();
     }

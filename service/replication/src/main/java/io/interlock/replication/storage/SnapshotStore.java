@@ -65,8 +65,12 @@ public final class SnapshotStore {
         if (applicationState != null) {
             body.writeBytes(applicationState);
         }
-        if (!cluster.removedAddresses().isEmpty()) { // Release 4.0.0 ignores the remaining bytes.
+        boolean hasDemoted = !cluster.membership().demoted().isEmpty();
+        if (hasDemoted || !cluster.removedAddresses().isEmpty()) { // Release 4.0.0 ignores the remaining bytes.
             writeAddresses(body, cluster.removedAddresses());
+        }
+        if (hasDemoted) {
+            body.writeDemoted(cluster.membership());
         }
         return Frames.encodeFrame(body.toByteArray(), 0, Frames.NO_SALT);
     }
@@ -85,7 +89,11 @@ public final class SnapshotStore {
         return new Snapshot(
                 index,
                 term,
-                new ClusterState(membership, addresses, bootNonces, removedAddresses),
+                new ClusterState(
+                        body.hasRemaining() ? body.readDemoted(membership) : membership,
+                        addresses,
+                        bootNonces,
+                        removedAddresses),
                 partialEntry,
                 applicationState);
     }
