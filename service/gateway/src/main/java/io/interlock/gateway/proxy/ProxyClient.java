@@ -110,10 +110,15 @@ public final class ProxyClient implements LeaderChannel.Listener {
     }
 
     @Override
-    public void onNewLeader() {
+    public void repeatProxyMessages(Consumer<GatewayToReplica> sender) {
         // Releases come first, because their permits may reserve the devices of the open requests.
-        recentReleases.forEach(leader::sendToLeader);
-        requestsById.values().forEach(request -> leader.sendToLeader(request.message()));
+        recentReleases.forEach(sender);
+        requestsById.values().forEach(request -> sender.accept(request.message()));
+    }
+
+    @Override
+    public void onNewLeader() {
+        repeatProxyMessages(leader::sendToLeader);
         for (UncommittedRelay relay : uncommittedRelays) {
             long delayMs = Math.max(1, NANOSECONDS.toMillis(leader.getLoop().getMonotonicTimeNs() - relay.timeNs()));
             leader.sendToLeader(new GatewayToReplica.RepeatedRelayReport(

@@ -1,5 +1,6 @@
 package io.interlock.gateway.uplink;
 
+import java.util.function.Consumer;
 import io.interlock.gateway.stream.LogClock;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -14,6 +15,9 @@ public interface LeaderChannel {
         void onNewLeader();
 
         void onMessage(ReplicaToGateway message);
+
+        /** A replica that may become the leader asks for the open requests of the proxies. */
+        default void repeatProxyMessages(Consumer<GatewayToReplica> sender) {}
     }
 
     EventLoop getLoop();

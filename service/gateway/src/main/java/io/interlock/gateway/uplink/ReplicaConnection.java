@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaConnection implements ConnectionHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaConnection.class);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long COPY_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_IDLE_CHECKS = 4;
 
     private final String id;
@@ -32,6 +33,7 @@ final class ReplicaConnection implements ConnectionHandler {
     private final EventLoop loop;
     private final Deque<Long> keepAliveSendTimesNs = new ArrayDeque<>();
     private long roundTripMs;
+    private @Nullable Long copyDeadlineNs;
     private @Nullable Connection connection;
     private boolean isFailureLogged;
     private int idleCheckCount;
@@ -68,6 +70,18 @@ final class ReplicaConnection implements ConnectionHandler {
         if (connection != null && FormatConverter.hasType(message.getClass(), formatLevel)) {
             connection.send(MessageCodec.encodeMessage(
                     FormatConverter.convertToLevel(message, formatLevel), FormatLevel.NEWEST));
+        }
+    }
+
+    void answerContactRequest(ReplicaToGateway.ContactRequest request) {
+        copyDeadlineNs = loop.getMonotonicTimeNs() + COPY_PERIOD_NS;
+        sendMessage(new GatewayToReplica.ContactReply(request.id()));
+    }
+
+    /** Sends {@code message} if this replica has recently asked for contact. */
+    void sendCopy(GatewayToReplica message) {
+        if (copyDeadlineNs != null && loop.getMonotonicTimeNs() - copyDeadlineNs < 0) {
+            sendMessage(message);
         }
     }
 

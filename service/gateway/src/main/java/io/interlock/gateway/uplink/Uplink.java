@@ -146,6 +146,11 @@ public final class Uplink implements LeaderChannel {
         if (leader != null) {
             leader.connection.sendMessage(message);
         }
+        if (message instanceof GatewayToReplica.ProxyRequest || message instanceof GatewayToReplica.ProxyRelease) {
+            replicas.stream()
+                    .filter(replica -> leader == null || !leader.connection.equals(replica))
+                    .forEach(replica -> replica.sendCopy(message));
+        }
     }
 
     @Override
@@ -184,6 +189,11 @@ public final class Uplink implements LeaderChannel {
     }
 
     void onMessage(ReplicaConnection replica, ReplicaToGateway message) {
+        if (message instanceof ReplicaToGateway.ContactRequest request) {
+            replica.answerContactRequest(request);
+            listeners.forEach(listener -> listener.repeatProxyMessages(replica::sendMessage));
+            return;
+        }
         if (message instanceof LeaderHeartbeat heartbeat && (leader == null || leader.isSupersededBy(heartbeat))) {
             LOGGER.info("Replica {} is the leader of term {}", replica.getId(), heartbeat.term());
             leader = new Leader(replica, heartbeat, loop.getMonotonicTimeNs());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = GatewayToReplica.KeepAlive.class, name = "keepAlive"),
+    @JsonSubTypes.Type(value = GatewayToReplica.ContactReply.class, name = "contactReply"),
     @JsonSubTypes.Type(value = GatewayToReplica.CatalogRequest.class, name = "catalogRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.ConnectionReport.class, name = "connectionReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.AddressReport.class, name = "addressReport"),
@@ -45,6 +46,13 @@ public sealed interface GatewayToReplica {
      */
     record KeepAlive(
             @SinceLevel(value = 4, omittable = true) long roundTripMs) implements GatewayToReplica {}
+
+    /**
+     * Answers a {@link ReplicaToGateway.ContactRequest}. Copies of each {@link ProxyRequest} and {@link ProxyRelease} follow it,
+     * for a second.
+     */
+    @SinceLevel(5)
+    record ContactReply(long id) implements GatewayToReplica {}
 
     /**
      * Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}.

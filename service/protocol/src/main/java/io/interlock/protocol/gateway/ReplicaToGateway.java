@@ -18,10 +18,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A message from a replica to a gateway. A follower sends only {@link KeepAliveReply}. */
+/** A message from a replica to a gateway. A follower sends only {@link KeepAliveReply} and {@link ContactRequest}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = ReplicaToGateway.KeepAliveReply.class, name = "keepAliveReply"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.ContactRequest.class, name = "contactRequest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.DialControl.class, name = "dialControl"),
@@ -47,6 +48,10 @@ public sealed interface ReplicaToGateway {
 
     /** Answers a {@link GatewayToReplica.KeepAlive}. */
     record KeepAliveReply() implements ReplicaToGateway {}
+
+    /** The sender has lost its leader, and may be the next one. The gateway answers with a {@link GatewayToReplica.ContactReply}. */
+    @SinceLevel(5)
+    record ContactRequest(long id) implements ReplicaToGateway {}
 
     /** The leader has stored the updates of a {@link GatewayToReplica.EventLogReport}, except those of {@code rejectedStations}. */
     @SinceLevel(4)

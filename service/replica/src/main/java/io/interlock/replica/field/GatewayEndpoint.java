@@ -67,12 +67,14 @@ public final class GatewayEndpoint {
     /** On the leader, the committed commands without a result, by permit id and in the order of their dispatch. */
     private final Map<String, ReplicaToGateway.DeliverCommand> unresolvedCommands = new LinkedHashMap<>();
 
+    private final GatewayContacts contacts;
     private @Nullable Leadership leadership;
 
     /** Exists before {@link #leadership}, because a new leader decides commands before its first commit. */
     private @Nullable ActiveGateways activeGateways;
 
     private @Nullable CommandGate commandGate;
+    private @Nullable ProxyRequests proxyRequests;
     private @Nullable CatalogProvider cachedCatalog;
     private long nextProblemLogNs;
     private long heartbeatsWithoutContact = ISOLATED_HEARTBEATS;
@@ -92,6 +94,7 @@ public final class GatewayEndpoint {
 
     public GatewayEndpoint(ReplicaContext context) {
         this.context = context;
+        contacts = new GatewayContacts(context.getLoop(), sessionByGateway.values());
         nextProblemLogNs = context.getLoop().getMonotonicTimeNs();
     }
 
@@ -128,6 +131,25 @@ public final class GatewayEndpoint {
         activeGateways = new ActiveGateways(context.getLoop(), sequencer, sessionByGateway, streams);
         commandGate = new CommandGate(context.getLoop(), sequencer, sessionByGateway, activeGateways);
         sequencer.setRequestGate(commandGate::admitRequest);
+        proxyRequests = new ProxyRequests(context, sequencer);
+        contacts.startHandling(this::handleEarlyMessage);
+    }
+
+    /** {@code mayLead} is whether the new leader is unknown, or is this replica. */
+    public void changeLeader(boolean mayLead) {
+        if (mayLead) {
+            contacts.requestContact();
+        } else {
+            contacts.close();
+        }
+    }
+
+    private void handleEarlyMessage(GatewaySession session, GatewayToReplica message) {
+        switch (message) {
+            case GatewayToReplica.ProxyRequest request -> requireNonNull(proxyRequests).submitRequest(session, request);
+            case GatewayToReplica.ProxyRelease release -> requireNonNull(proxyRequests).releaseRequest(release.requestId());
+            default -> requireNonNull(commandGate).recordContact(session.getGatewayId());
+        }
     }
 
     /** Announces the leader. An entry of its term must be committed. */
@@ -140,7 +162,7 @@ public final class GatewayEndpoint {
                 activeGateways.getStreams(),
                 new StationDiagnoses(sequencer, sessionByGateway.values()),
                 activeGateways,
-                new ProxyRequests(context, sequencer),
+                requireNonNull(proxyRequests),
                 new EventLogStore(sessionByGateway.values()));
         initializeSessions(sessionByGateway.values());
     }
@@ -157,6 +179,8 @@ public final class GatewayEndpoint {
     public void stopLeading() {
         leadership = null;
         activeGateways = null;
+        proxyRequests = null;
+        contacts.close();
         if (commandGate != null) {
             commandGate.close();
             commandGate = null;
@@ -242,6 +266,8 @@ public final class GatewayEndpoint {
 
         } else if (leadership != null) {
             handleLeaderMessage(leadership, session, message, frameBytes);
+        } else {
+            contacts.addMessage(session, message);
         }
     }
 
@@ -251,6 +277,7 @@ public final class GatewayEndpoint {
         leader.diagnoses().replayUnconfirmedEvents(session);
         switch (message) {
             case GatewayToReplica.KeepAlive ignored -> {}
+            case GatewayToReplica.ContactReply ignored -> {}
             case GatewayToReplica.CatalogRequest request -> {
                 if (request.knownCatalogId() == null) {
                     sendLastRestore(leader.sequencer().getSpeculativeState(), session);
@@ -381,8 +408,8 @@ public final class GatewayEndpoint {
     }
 
     private void releaseProxyRequests(GatewaySession session) {
-        if (leadership != null) {
-            leadership.proxyRequests().releaseRequests(session);
+        if (proxyRequests != null) {
+            proxyRequests.releaseRequests(session);
         }
     }
 

@@ -210,6 +210,7 @@ public final class Replica implements LogListener {
         receiver = new OperationReceiver(term);
         clockSynchronizer.changeLeader();
         router.changeLeader(term, leaderId);
+        gateways.changeLeader(leaderId == null || leaderId.equals(replicaId));
         if (leaderId == null) {
             receipts.answerHeldCopies();
         }
