@@ -42,6 +42,8 @@ One file for each design decision, with the options that were tried, and one for
 - [Log storage](log-storage.md)
 - [Log time across a change of leader](log-time.md)
 - [Failures during a change of members](membership-changes.md)
+- [Demoting absent voters](voter-demotion.md)
+- [A leader that is slow but never silent](slow-leader.md)
 - [Model import](model-import.md)
 - [Mutation testing of the kernel](mutation.md)
 - [The network diagram](network-diagram.md)

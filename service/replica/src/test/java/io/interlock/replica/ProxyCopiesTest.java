@@ -106,7 +106,8 @@ class ProxyCopiesTest {
                     contactRequestCount++;
                     sendMessage(new GatewayToReplica.ContactReply(request.id()));
                     sendMessage(new GatewayToReplica.ProxyRequest(
-                            "alice", new Request.ProxyCommand("select", "Q0", Action.CLOSE, false, false, null, 1, 2_000)));
+                            "alice",
+                            new Request.ProxyCommand("select", "Q0", Action.CLOSE, false, false, null, 1, 2_000)));
                 }
                 case ReplicaToGateway.ProxyResult result -> resultTimesNs.add(world.getTimeNs());
                 default -> {}

@@ -1,10 +1,10 @@
 package io.interlock.gateway.uplink;
 
-import java.util.function.Consumer;
 import io.interlock.gateway.stream.LogClock;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Messages to and from the current leader, for the components that keep a state of their own in step with it. */

@@ -146,8 +146,10 @@ public final class GatewayEndpoint {
 
     private void handleEarlyMessage(GatewaySession session, GatewayToReplica message) {
         switch (message) {
-            case GatewayToReplica.ProxyRequest request -> requireNonNull(proxyRequests).submitRequest(session, request);
-            case GatewayToReplica.ProxyRelease release -> requireNonNull(proxyRequests).releaseRequest(release.requestId());
+            case GatewayToReplica.ProxyRequest request ->
+                requireNonNull(proxyRequests).submitRequest(session, request);
+            case GatewayToReplica.ProxyRelease release ->
+                requireNonNull(proxyRequests).releaseRequest(release.requestId());
             default -> requireNonNull(commandGate).recordContact(session.getGatewayId());
         }
     }

@@ -20,7 +20,8 @@ class DispatchTakeoverSimulationTest extends AbstractOwnerTest {
     @ValueSource(ints = {1, 2, 3})
     void waitsForNoRoundTripToTheGateway(int seed) {
         startCluster(seed, Map.of());
-        cluster.world.setRouteDelay((from, to) -> from.matches("[rg]\\d") && to.matches("[rg]\\d") ? MILLISECONDS.toNanos(10) : 0);
+        cluster.world.setRouteDelay(
+                (from, to) -> from.matches("[rg]\\d") && to.matches("[rg]\\d") ? MILLISECONDS.toNanos(10) : 0);
         cluster.runForMs(3_000 + seed);
         SimulatedReplica leader = cluster.group.getLeader();
         Submission submission =
