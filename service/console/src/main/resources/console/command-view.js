@@ -56,6 +56,7 @@ function createPreview(flow) {
     return createElement("p", { class: "muted" }, previewError ?? "Checking…");
   }
   const { colorChanges, loadsLost, reasons } = preview;
+  const changeCount = colorChanges.length + (preview.omittedColorChangeCount ?? 0);
   const isListedInReason = reasons.some(
     (reason) => reason.code === "LOAD_INTERRUPTION" && reason.loads.length === loadsLost.length,
   );
@@ -65,7 +66,7 @@ function createPreview(flow) {
     loadsLost.length > 0 &&
       !isListedInReason &&
       createElement("div", { class: "note" }, createLoadList("Loads lost", loadsLost)),
-    createElement("p", { class: "muted" }, `Sections that would change color: ${colorChanges.length || "none"}`),
+    createElement("p", { class: "muted" }, `Sections that would change color: ${changeCount || "none"}`),
   ];
 }
 

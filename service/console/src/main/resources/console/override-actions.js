@@ -71,6 +71,8 @@ async function loadEffects({ device, action, synchronize, reasons }) {
     [...transitions].map(([text, changes]) =>
       createElement("p", {}, `${formatCount(changes.length, "section")} ${text}`),
     ),
+    preview.omittedColorChangeCount > 0 &&
+      createElement("p", {}, `and ${formatCount(preview.omittedColorChangeCount, "more distant section")}`),
     preview.loadsLost.length > 0 && createNote(createLoadList("Loads lost", preview.loadsLost)),
     createReasons({ ...preview, reasons: preview.reasons.filter(isNew) }),
   );

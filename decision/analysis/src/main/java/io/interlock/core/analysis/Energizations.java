@@ -1,15 +1,11 @@
 package io.interlock.core.analysis;
 
 import io.interlock.core.api.Reading;
-import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.topology.ComponentLabels;
 import io.interlock.core.prover.topology.TopologyState;
-import io.interlock.core.state.HoldBaseline;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
@@ -28,11 +24,8 @@ final class Energizations {
 
     Energizations(TopologyState topology) {
         GridModel model = topology.getModel();
-        certain = new ComponentLabels(topology, new Frame(View.CONDUCTING, Mode.CERTAIN, null));
-        possible = new ComponentLabels(
-                topology,
-                new Frame(View.CONDUCTING, Mode.POSSIBLE, null),
-                edge -> HoldBaseline.isReclosingEdge(topology, edge));
+        certain = ComponentLabels.labelCertain(topology);
+        possible = ComponentLabels.labelPossible(topology);
         for (ModelDefinition.Source source : model.getDefinition().sources()) {
             int node = model.getNodes().requireIndex(source.node());
             if (source.gridFollowing()) {

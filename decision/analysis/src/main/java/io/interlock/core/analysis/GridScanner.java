@@ -125,6 +125,10 @@ public final class GridScanner {
         private final TopologyState topology;
         private final Energizations grid;
         private final Map<String, List<Tag>> tagsByStation = new HashMap<>();
+        /** The last station of {@link #listEarths}, and its result. */
+        private String earthsStation = "";
+
+        private List<Earth> earths = List.of();
 
         Scan(InterlockState state) {
             this.state = state;
@@ -215,30 +219,31 @@ public final class GridScanner {
 
         /** Lists the earthing switches that may be closed, and then the portable earths. */
         private List<Earth> listEarths(StationFindings station) {
-            Stream<Earth> switches = getPoints(station)
-                    .intStream()
-                    .filter(point -> model.isSwitch(point)
+            if (!station.station().equals(earthsStation)) {
+                earthsStation = station.station();
+                earths = new ArrayList<>();
+                IntList points = getPoints(station);
+                for (int index = 0; index < points.size(); index++) {
+                    int point = points.getInt(index);
+                    if (model.isSwitch(point)
                             && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH
-                            && topology.getReading(point) != Reading.OPEN)
-                    .mapToObj(point -> new Earth(
-                            model.getPoints().getId(point),
-                            model.getNode1(point),
-                            true,
-                            topology.getReading(point) == Reading.CLOSED));
-            return Stream.concat(
-                            switches,
-                            listTags(station, TagKind.PORTABLE_EARTH).stream()
-                                    .map(tag -> new Earth(tag.id(), state.findTagTarget(tag), false, true)))
-                    .toList();
+                            && topology.getReading(point) != Reading.OPEN) {
+                        earths.add(new Earth(model.getPoints().getId(point), model.getNode1(point), true, topology.getReading(point) == Reading.CLOSED));
+                    }
+                }
+                listTags(station, TagKind.PORTABLE_EARTH)
+                        .forEach(tag -> earths.add(new Earth(tag.id(), state.findTagTarget(tag), false, true)));
+            }
+            return earths;
         }
 
         /** Passes the id and the node of each customer of {@code station} to {@code visitor}. */
         private void visitCustomers(StationFindings station, ObjIntConsumer<String> visitor) {
-            IntList nodes = model.getStationNodes(model.getStations().requireIndex(station.station()));
-            for (int index = 0; index < nodes.size(); index++) {
-                int node = nodes.getInt(index);
-                for (int load : model.getNodeCustomers(node)) {
-                    visitor.accept(model.getLoads().getId(load), node);
+            int index = model.getStations().requireIndex(station.station());
+            for (int node = model.getFirstNode(index); node < model.getFirstNode(index + 1); node++) {
+                IntList loads = model.getNodeCustomers(node);
+                for (int position = 0; position < loads.size(); position++) {
+                    visitor.accept(model.getLoads().getId(loads.getInt(position)), node);
                 }
             }
         }

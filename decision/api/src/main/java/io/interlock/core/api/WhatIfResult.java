@@ -2,11 +2,16 @@ package io.interlock.core.api;
 
 import java.util.List;
 
-/** The preview of a command. It reserves nothing and is not logged. */
+/**
+ * The preview of a command. It reserves nothing and is not logged.
+ *
+ * @param omittedColorChangeCount the further, more distant sections that would change color
+ */
 public record WhatIfResult(
         Outcome outcome,
         long networkVersion,
         List<Reason> reasons,
         List<String> notes,
         List<ColorChange> colorChanges,
+        int omittedColorChangeCount,
         List<String> loadsLost) {}

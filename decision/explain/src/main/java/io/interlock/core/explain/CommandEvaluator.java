@@ -153,6 +153,13 @@ public final class CommandEvaluator {
         return reasons;
     }
 
+    /** As {@link #checkPortableEarth}, without conflicts, whose check visits every permit. It must not decide a request. */
+    public List<Reason> checkIsolation(int node) {
+        ProofSearch search = new ProofSearch(state.getWorkspace(), stepLimit);
+        return new ReasonFactory(state, SwitchMovement.ofPortableEarth(node), texts, search)
+                .explainViolations(state.getKernel().findPortableEarthViolations(node, modes, search), modes);
+    }
+
     /** Returns a note for each sensor out of service that could otherwise forbid a portable earth at {@code node}. */
     public List<String> listIgnoredSensors(int node) {
         return new CommandNotes(
@@ -206,7 +213,7 @@ public final class CommandEvaluator {
     /** Returns the color changes and the lost loads of {@code command}. */
     public Preview previewCommand(Command command) {
         if (state.getReading(command.device()) == (command.isClose() ? Reading.CLOSED : Reading.OPEN)) {
-            return new Preview(List.of(), List.of());
+            return new Preview(List.of(), 0, List.of());
         }
         return new CommandEffect(state, command).createPreview();
     }

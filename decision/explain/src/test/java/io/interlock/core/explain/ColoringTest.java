@@ -66,6 +66,29 @@ class ColoringTest {
     }
 
     @Test
+    void listsTheNearestChangesButEveryLostLoad() {
+        int sectionCount = CommandEffect.MAX_LISTED_SECTIONS + 100;
+        TestNetworkBuilder builder = new TestNetworkBuilder().addSource("G", "A.n0");
+        for (int index = 0; index < sectionCount; index++) {
+            builder.addBreaker("A.Q" + index, "A.n" + index, "A.n" + (index + 1), Position.CLOSED);
+        }
+        TopologyState state =
+                new Scenario(builder.addLoad("far", "A.n" + sectionCount).buildDefinition()).getState();
+
+        Preview preview = new CommandEffect(
+                        state, new Command(state.getModel().getPoints().requireIndex("A.Q0"), Action.OPEN, false))
+                .createPreview();
+
+        assertThat(preview.colorChanges())
+                .hasSize(CommandEffect.MAX_LISTED_SECTIONS)
+                .extracting(ColorChange::section)
+                .contains("A.n1")
+                .doesNotContain("A.n" + sectionCount);
+        assertThat(preview.omittedChangeCount()).isEqualTo(100);
+        assertThat(preview.loadsLost()).containsExactly("far");
+    }
+
+    @Test
     void previewsALargeChangeAndLeavesTheStateUnchanged() {
         TestNetworkBuilder builder = new TestNetworkBuilder().addSource("G", "n0");
         for (int index = 0; index < 600; index++) {

@@ -113,6 +113,12 @@ public final class Kernel {
         return new Judgment(null, violations, Map.of(), conflicts, null);
     }
 
+    /** Returns the rules that a portable earth at {@code node} would violate. Conflicts with permits can still forbid it. */
+    public List<Claim> findPortableEarthViolations(int node, RuleModes modes, Prover prover) {
+        return new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover))
+                .findViolations(modes, false, null);
+    }
+
     /** Returns one of the {@code commands} of any device that is not proven to respect a hold on the section of {@code node}, or null. */
     public @Nullable OutstandingCommand findHoldViolator(
             int node, IntFunction<List<OutstandingCommand>> commands, Prover prover) {

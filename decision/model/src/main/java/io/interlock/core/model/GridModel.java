@@ -306,7 +306,12 @@ public final class GridModel {
 
     /** Returns an operator's name for {@code point}, such as "disconnector Q9 at Ashby". */
     public String describePoint(int point) {
-        String type = !isSwitch(point)
+        return describePointType(point) + " " + points.getName(point) + " at " + stations.getName(pointStations[point]);
+    }
+
+    /** Returns the start of {@link #describePoint}, such as "disconnector". */
+    public String describePointType(int point) {
+        return !isSwitch(point)
                 ? "voltage sensor"
                 : switch (switchKinds[point]) {
                     case BREAKER -> "breaker";
@@ -314,6 +319,5 @@ public final class GridModel {
                     case DISCONNECTOR -> "disconnector";
                     case EARTHING_SWITCH -> "earthing switch";
                 };
-        return type + " " + points.getName(point) + " at " + stations.getName(pointStations[point]);
     }
 }

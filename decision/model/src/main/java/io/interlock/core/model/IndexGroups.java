@@ -32,7 +32,10 @@ final class IndexGroups {
     }
 
     IntList getMembers(int group) {
-        return members.subList(offsets[group], offsets[group + 1]);
+        // Most groups are empty, and a scan of all nodes would otherwise allocate a view for each.
+        return offsets[group] == offsets[group + 1]
+                ? IntList.of()
+                : members.subList(offsets[group], offsets[group + 1]);
     }
 
     /** Returns the number of members in all groups before {@code group}. */

@@ -15,13 +15,12 @@ import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.order.OrderRules;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.interlock.core.state.table.TagTable;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What limits a plan besides the rules: tags, silent stations, and why a switch is open. */
@@ -33,9 +32,7 @@ public final class Restrictions {
     private final Study study;
     private final NodeGraph graph;
     private final GridModel model;
-    private final Int2ObjectMap<List<Tag>> tagsByDevice = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<List<Tag>> tagsBySection = new Int2ObjectOpenHashMap<>();
-
+    private final BitSet checkedStations = new BitSet();
     private final BitSet silentStations = new BitSet();
 
     Restrictions(InterlockState state, Study study) {
@@ -43,21 +40,22 @@ public final class Restrictions {
         this.study = study;
         graph = study.getGraph();
         model = graph.getModel();
-        state.getTags().forEach(this::indexTag);
-        for (int station = 0; station < model.getStations().size(); station++) {
-            IntList points = model.getStationPoints(station);
-            silentStations.set(
-                    station, !points.isEmpty() && state.getStationLink(station).status() != StationLink.Status.FRESH);
-        }
     }
 
     public boolean isSilent(int station) {
+        if (!checkedStations.get(station)) {
+            checkedStations.set(station);
+            silentStations.set(
+                    station,
+                    !model.getStationPoints(station).isEmpty()
+                            && state.getStationLink(station).status() != StationLink.Status.FRESH);
+        }
         return silentStations.get(station);
     }
 
     /** Returns whether {@code device} has a known position and no tag. */
     public boolean isOperable(int device) {
-        return !graph.isUnknown(device) && !tagsByDevice.containsKey(device);
+        return !graph.isUnknown(device) && getDeviceTags(device).isEmpty();
     }
 
     public boolean hasOutstandingPermit(int device) {
@@ -69,12 +67,17 @@ public final class Restrictions {
     }
 
     public List<Tag> getDeviceTags(int device) {
-        return tagsByDevice.getOrDefault(device, List.of());
+        return state.getTables().tags().getDeviceTags(device);
     }
 
     /** Returns the holds and portable earths on the section of {@code node}. */
     public List<Tag> getSectionTags(int node) {
-        return tagsBySection.getOrDefault(model.getNodeSection(node), List.of());
+        TagTable tags = state.getTables().tags();
+        List<Tag> holds = tags.getTargetTags(TagKind.HOLD, node);
+        List<Tag> earths = tags.getTargetTags(TagKind.PORTABLE_EARTH, node);
+        return earths.isEmpty()
+                ? holds
+                : Stream.concat(holds.stream(), earths.stream()).toList();
     }
 
     public PlanNote createTagNote(Tag tag) {
@@ -150,15 +153,6 @@ public final class Restrictions {
                                     && movedAtMs >= openedAtMs
                                     && movedAtMs - openedAtMs <= MAX_SEQUENCE_DURATION_MS;
                 });
-    }
-
-    private void indexTag(Tag tag) {
-        int target = state.findTagTarget(tag);
-        boolean isOnDevice = tag.kind() == TagKind.DO_NOT_OPERATE;
-        int key = isOnDevice ? target : model.getNodeSection(target);
-        (isOnDevice ? tagsByDevice : tagsBySection)
-                .computeIfAbsent(key, absent -> new ArrayList<>())
-                .add(tag);
     }
 
     /** A switch that the plan has moved is the plan's to move again. */

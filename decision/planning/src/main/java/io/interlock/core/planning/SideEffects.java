@@ -31,7 +31,7 @@ public final class SideEffects {
         graph = plan.getGraph();
         model = plan.getModel();
         energizedBefore = plan.getStudy().copyEnergizedNodes();
-        possiblySuppliedBefore = markPossiblySupplied();
+        possiblySuppliedBefore = graph.markPossiblySupplied();
         uncertainSupply = new UncertainSupply(plan, energizedBefore, possiblySuppliedBefore);
     }
 
@@ -83,7 +83,7 @@ public final class SideEffects {
         BitSet possiblyLost = (BitSet) possiblySuppliedBefore.clone();
         possiblyLost.andNot(energizedBefore);
         if (!possiblyLost.isEmpty()) {
-            possiblyLost.andNot(markPossiblySupplied());
+            possiblyLost.andNot(graph.markPossiblySupplied());
         }
         UncertainSupply.Losses losses = uncertainSupply.findLosses();
         PlannedStep.findInterruptedNodes(steps).forEach(losses.temporary()::clear);
@@ -140,10 +140,6 @@ public final class SideEffects {
                                 step -> step.overrides().stream()
                                         .anyMatch(reason -> reason.code() == ReasonCode.NETWORK_SPLIT)))
                 .getNotes();
-    }
-
-    private BitSet markPossiblySupplied() {
-        return graph.markRegion(graph.getSourceNodes(), graph::mayConduct);
     }
 
     private IntStream findChangedSwitches() {

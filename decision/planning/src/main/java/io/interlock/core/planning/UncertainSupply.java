@@ -29,8 +29,8 @@ final class UncertainSupply {
         this.energizedBefore = energizedBefore;
         graph = plan.getGraph();
         uncertainNodes = (BitSet) possiblySuppliedBefore.clone();
-        uncertainNodes.andNot(graph.markRegion(
-                IntStream.concat(graph.getSourceNodes(), graph.getSensorNodes(Reading.DEAD)), graph::isClosed));
+        uncertainNodes.andNot(
+                graph.markCertainRegion(IntStream.concat(graph.getSourceNodes(), graph.getSensorNodes(Reading.DEAD))));
     }
 
     /** Replays the steps of the plan, and examines the state after each opening. */
@@ -52,7 +52,9 @@ final class UncertainSupply {
             }
         }
         temporary.or(permanent);
-        permanent.andNot(graph.markRegion(graph.getSourceNodes(), graph::isClosed));
+        if (!permanent.isEmpty()) {
+permanent.andNot(graph.markCertainRegion(graph.getSourceNodes()));
+}
         temporary.stream().filter(node -> !isUncertain(node)).forEach(permanent::clear);
         temporary.andNot(permanent);
         return new Losses(permanent, temporary);

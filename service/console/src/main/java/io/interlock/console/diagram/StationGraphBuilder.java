@@ -133,7 +133,8 @@ final class StationGraphBuilder {
     private Terminal createInjection(SymbolKind kind, IdIndex ids, int index) {
         Equipment equipment = Equipment.of(kind, ids.getId(index), ids.getName(index));
         boolean isSource = kind == SymbolKind.SOURCE;
-        boolean isFollowing = isSource && model.getDefinition().sources().get(index).gridFollowing();
+        boolean isFollowing =
+                isSource && model.getDefinition().sources().get(index).gridFollowing();
         return new Terminal(
                 equipment, removeStationName(equipment.name()), isFollowing ? "grid-following" : "", isSource);
     }

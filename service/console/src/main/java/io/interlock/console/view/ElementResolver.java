@@ -75,7 +75,7 @@ public final class ElementResolver {
                 .flatMap(kind -> ModelElements.listElements(model, kind, distinctTexts))
                 .toList();
         boolean areAllIds = idHits.stream().map(SearchHit::id).distinct().count() == distinctTexts.size();
-        (areAllIds ? idHits.stream() : ModelElements.listElements(model, kinds)).forEach(hit -> {
+        (areAllIds ? idHits.stream() : ModelSearch.listNamedCandidates(model, kinds, distinctTexts)).forEach(hit -> {
             for (String name :
                     station == null || station.equals(hit.station()) ? listNames(model, hit) : List.of(hit.id())) {
                 List<SearchHit> candidates = candidatesByKey.get(NameKeys.normalizeName(name));

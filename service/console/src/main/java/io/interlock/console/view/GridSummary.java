@@ -5,20 +5,21 @@ import io.interlock.core.api.Color;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.SectionColor;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.Coloring;
 import io.interlock.core.prover.topology.ComponentLabels;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.protocol.http.Energization;
 import io.interlock.protocol.http.StationSummary;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,6 @@ final class GridSummary {
 
     private final GridModel model;
     private final OverviewIndex index;
-    private final TopologyState topology;
     private final Coloring coloring;
     private final ComponentLabels components;
     private final BitSet componentsWithDeadSensor = new BitSet();
@@ -36,26 +36,39 @@ final class GridSummary {
     /** The components with a source and neither a load nor a line. */
     private final BitSet sourceStubs = new BitSet();
 
+    /** By component, and null until its first use. */
+    private final @Nullable Energization[] energizations;
+
+    private final int[] unknownPointCounts;
     private final List<StationSummary> stations;
     private final List<Energization> lines;
 
     GridSummary(TopologyState topology, Coloring coloring, List<StationLink> links, int[] tripCounts) {
-        this.topology = topology;
         this.coloring = coloring;
         model = topology.getModel();
         index = OverviewIndex.getIndex(model);
         components = coloring.getCertainComponents();
+        energizations = new Energization[components.getComponentCount()];
+        unknownPointCounts = new int[links.size()];
+        for (int device = 0; device < model.getSwitchCount(); device++) {
+            if ((topology.getStatus(device) & Status.UNKNOWN) != 0) {
+                unknownPointCounts[model.getPointStation(device)]++;
+            }
+        }
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
-            if (topology.getReading(sensor) == Reading.DEAD && !topology.isOutOfService(sensor)) {
+            Reading reading = topology.getReading(sensor);
+            if (reading.isUnknown()) {
+                unknownPointCounts[model.getPointStation(sensor)]++;
+            } else if (reading == Reading.DEAD && !topology.isOutOfService(sensor)) {
                 componentsWithDeadSensor.set(components.getLabel(model.getNode1(sensor)));
             }
         }
         BitSet componentsWithSource = new BitSet();
-        IntStream.range(0, model.getNodes().size())
-                .filter(model::hasFormingSource)
-                .forEach(node -> componentsWithSource.set(components.getLabel(node)));
+        Arrays.stream(index.sourceNodes).forEach(node -> componentsWithSource.set(components.getLabel(node)));
         sourceStubs.or(componentsWithSource);
-        Arrays.stream(index.outletNodes).forEach(node -> sourceStubs.clear(components.getLabel(node)));
+        for (int node : index.outletNodes) {
+            sourceStubs.clear(components.getLabel(node));
+        }
         int[] islandNumbers = numberIslands(componentsWithSource);
         stations = IntStream.range(0, links.size())
                 .mapToObj(station -> summarizeStation(station, links.get(station), tripCounts[station], islandNumbers))
@@ -81,6 +94,16 @@ final class GridSummary {
     }
 
     private Energization getEnergization(int node) {
+        int component = components.getLabel(node);
+        Energization energization = energizations[component];
+        if (energization == null) {
+            energization = computeEnergization(node);
+            energizations[component] = energization;
+        }
+        return energization;
+    }
+
+    private Energization computeEnergization(int node) {
         if (coloring.isEnergized(node)) {
             return Energization.ENERGIZED;
         }
@@ -95,9 +118,11 @@ final class GridSummary {
      */
     private int[] numberIslands(BitSet componentsWithSource) {
         int[] sizes = new int[components.getComponentCount()];
-        Arrays.stream(index.stationNodes)
-                .flatMapToInt(Arrays::stream)
-                .forEach(node -> sizes[components.getLabel(node)]++);
+        for (int[] nodes : index.stationNodes) {
+            for (int node : nodes) {
+                sizes[components.getLabel(node)]++;
+            }
+        }
         List<Integer> ranking = componentsWithSource.stream()
                 .filter(component -> sizes[component] > 0 && !sourceStubs.get(component))
                 .boxed()
@@ -111,7 +136,7 @@ final class GridSummary {
     }
 
     private StationSummary summarizeStation(int station, StationLink link, int tripCount, int[] islandNumbers) {
-        Set<Integer> islands = new TreeSet<>();
+        IntSet islands = new IntArraySet();
         Energization highest = Energization.DEAD;
         for (int node : index.stationNodes[station]) {
             Energization energization =
@@ -120,32 +145,28 @@ final class GridSummary {
             islands.add(islandNumbers[components.getLabel(node)]);
         }
         islands.remove(0);
-        double maxKv = 0;
         boolean hasEarth = false;
         int unsuppliedLoadCount = 0;
         int unknownLoadCount = 0;
         for (int node = model.getFirstNode(station); node < model.getFirstNode(station + 1); node++) {
-            maxKv = Math.max(maxKv, model.getNode(node).nominalKv());
-            hasEarth |= coloring.getColor(model.getNodeSection(node)).equals(EARTHED);
-            switch (getEnergization(node)) {
-                case DEAD -> unsuppliedLoadCount += model.getNodeCustomers(node).size();
-                case UNKNOWN -> unknownLoadCount += model.getNodeCustomers(node).size();
-                case ENERGIZED -> {}
+            Energization energization = getEnergization(node);
+            if (energization != Energization.ENERGIZED) {
+                hasEarth |=
+                        coloring.isEarthed(node) && coloring.deriveColor(node).equals(EARTHED);
+                int loadCount = model.getNodeCustomers(node).size();
+                unsuppliedLoadCount += energization == Energization.DEAD ? loadCount : 0;
+                unknownLoadCount += energization == Energization.UNKNOWN ? loadCount : 0;
             }
         }
-        int unknownPointCount = (int) model.getStationPoints(station)
-                .intStream()
-                .filter(point -> topology.getReading(point).isUnknown())
-                .count();
         return new StationSummary(
                 model.getStations().getId(station),
                 model.getStations().getName(station),
-                maxKv,
+                index.maxKvByStation[station],
                 link.status(),
                 link.problems(),
                 highest,
-                List.copyOf(islands),
-                unknownPointCount,
+                islands.intStream().sorted().boxed().toList(),
+                unknownPointCounts[station],
                 hasEarth,
                 unsuppliedLoadCount,
                 unknownLoadCount,

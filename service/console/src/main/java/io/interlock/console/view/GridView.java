@@ -8,6 +8,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.Coloring;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.StationColoring;
@@ -35,7 +36,18 @@ public final class GridView {
     private @Nullable GridSummary summary;
 
     public GridView(InterlockState source) {
-        state = source.copy();
+        this(source, null);
+    }
+
+    /** Takes over the indexes and search results of {@code discarded}, which the caller must no longer use. */
+    public GridView(InterlockState source, @Nullable GridView discarded) {
+        // A context that moves to another model would take a spare one that was prepared for a worker.
+        if (discarded == null || !discarded.model.equals(source.getModel())) {
+            state = source.copy();
+        } else {
+            state = discarded.state;
+            state.moveToVersion(source.publishVersion());
+        }
         model = state.getModel();
         inDoubtCount = state.getTables().permits().getPermitsInField().stream()
                 .filter(tracked -> tracked.getPermit().state() == PermitState.IN_DOUBT)
@@ -126,9 +138,11 @@ public final class GridView {
     private GridSummary getSummary() {
         if (summary == null) {
             int[] tripCounts = new int[model.getStations().size()];
-            for (int device = 0; device < model.getSwitchCount(); device++) {
-                tripCounts[model.getPointStation(device)] += StationView.findTrip(state, device) == null ? 0 : 1;
-            }
+            OpenSwitches.forEachTrippedSwitch(
+                    state.getSupervision(),
+                    model,
+                    device -> tripCounts[model.getPointStation(device)] +=
+                            StationView.findTrip(state, device) == null ? 0 : 1);
             summary = new GridSummary(state.getTopology(), getGridColors(), getAllLinks(), tripCounts);
         }
         return summary;

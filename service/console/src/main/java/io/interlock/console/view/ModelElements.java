@@ -17,12 +17,6 @@ import java.util.stream.Stream;
 final class ModelElements {
     private ModelElements() {}
 
-    static Stream<SearchHit> listElements(GridModel model, Set<Kind> kinds) {
-        return kinds.stream()
-                .sorted()
-                .flatMap(kind -> listElements(model, kind, IntStream.range(0, countIndices(model, kind))));
-    }
-
     /** Omits the {@code ids} that the model lacks. */
     static Stream<SearchHit> listElements(GridModel model, Kind kind, Set<String> ids) {
         IntStream indices = isBranch(kind)

@@ -2,29 +2,30 @@ package io.interlock.console.view;
 
 import io.interlock.console.view.SignatureFile.Signature;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.NameKeys;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelMemo;
 import io.interlock.protocol.http.ElementIds;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.SearchHit.Kind;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds model elements by the words of their name, id and station, in any letter case. The first search of a model builds
- * its index. See journal/local-reads.md.
+ * Finds model elements by the words of their name, id and station, in any letter case. Its index
+ * also serves {@link ElementResolver}. See journal/local-reads.md.
  */
 public final class ModelSearch {
     private static final int MAX_HITS = 30;
     private static final int MAX_TEXT_LENGTH = 200;
     private static final int ELEMENTS_PER_BLOCK = 128;
-    private static final Map<GridModel, ModelSearch> CACHE = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final ModelMemo<ModelSearch> CACHE = new ModelMemo<>(ModelSearch::new);
 
     /** In the order of the results. */
     private final List<Block> blocks = new ArrayList<>();
@@ -51,12 +52,46 @@ public final class ModelSearch {
                             .addText(getSearchableText(hit))
                             .addName(hit.name())
                             .addName(hit.id()));
+                    addDescriptionWords(model, block, hits, signature);
                     blocks.add(block);
                     blockSignatures.add(signature);
                 }
             }
         }
         signatures = new SignatureFile(blockSignatures);
+    }
+
+    /** Adds what the names of {@link ElementResolver} have beyond the searchable texts of {@code hits}. */
+    private static void addDescriptionWords(GridModel model, Block block, List<SearchHit> hits, Signature signature) {
+        signature.addText("at");
+        if (block.kind() == Kind.SWITCH || block.kind() == Kind.SENSOR) {
+            IntStream.range(block.startIndex(), block.endIndex())
+                    .mapToObj(model::describePointType)
+                    .distinct()
+                    .forEach(signature::addText);
+        }
+        // Beyond ASCII, NameKeys has other lower-case letters than String.toLowerCase.
+        hits.stream()
+                .flatMap(hit -> Stream.of(hit.name(), hit.id(), hit.stationName()))
+                .filter(text -> text.chars().anyMatch(character -> character > Byte.MAX_VALUE))
+                .forEach(text -> signature.addText(NameKeys.normalizeName(text)));
+    }
+
+    /** Builds the index of {@code model}, which otherwise delays its first search by about 1 s at 4,200 stations. */
+    public static void prepareIndex(GridModel model) {
+        var unused = CACHE.getValue(model);
+    }
+
+    /** Lists, in model order, a superset of the elements of {@code kinds} that one of {@code names} identifies. */
+    static Stream<SearchHit> listNamedCandidates(GridModel model, Set<Kind> kinds, Collection<String> names) {
+        ModelSearch index = CACHE.getValue(model);
+        BitSet candidates = new BitSet();
+        names.forEach(name ->
+                candidates.or(index.signatures.findBlocks(new Signature().addText(NameKeys.normalizeName(name)))));
+        return candidates.stream()
+                .mapToObj(index.blocks::get)
+                .filter(block -> kinds.contains(block.kind()))
+                .flatMap(block -> block.listElements(model));
     }
 
     /** Returns exact matches first, then stations, branches and devices in model order. */
@@ -66,7 +101,7 @@ public final class ModelSearch {
             throw new InvalidInputException("The search text must have 1 to " + MAX_TEXT_LENGTH + " characters");
         }
         List<String> words = List.of(query.toLowerCase(Locale.ROOT).split("\\s+"));
-        ModelSearch index = CACHE.computeIfAbsent(model, ModelSearch::new);
+        ModelSearch index = CACHE.getValue(model);
         Stream<SearchHit> exactHits = index.listCandidates(
                         model, createSignature(words).addName(query))
                 .filter(hit -> isExact(hit, query));

@@ -3,19 +3,17 @@ package io.interlock.console.view;
 import io.interlock.console.diagram.Names;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelMemo;
 import io.interlock.core.model.SwitchKind;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The nodes whose voltage stands for each station and line in the overview. Computed once for each model. */
 final class OverviewIndex {
-    private static final Map<GridModel, OverviewIndex> CACHE = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final ModelMemo<OverviewIndex> CACHE = new ModelMemo<>(OverviewIndex::new);
 
     /**
      * By station: its busbars and loads, or without any its line ends. A source or line that is live only up to its open
@@ -29,7 +27,20 @@ final class OverviewIndex {
     /** The nodes with a customer load or a line end. A source that reaches none supplies nothing. */
     final int[] outletNodes;
 
+    final int[] sourceNodes;
+    final double[] maxKvByStation;
+
     private OverviewIndex(GridModel model) {
+        sourceNodes = IntStream.range(0, model.getNodes().size())
+                .filter(model::hasFormingSource)
+                .toArray();
+        maxKvByStation = IntStream.range(0, model.getStations().size())
+                .mapToDouble(station -> model.getStationNodes(station)
+                        .intStream()
+                        .mapToDouble(node -> model.getNode(node).nominalKv())
+                        .max()
+                        .orElse(0))
+                .toArray();
         List<Branch> lines = model.getDefinition().lines();
         BitSet lineEnds = findEnds(model, lines);
         BitSet busbars = findBusbars(model, lineEnds);
@@ -55,7 +66,7 @@ final class OverviewIndex {
     }
 
     static OverviewIndex getIndex(GridModel model) {
-        return CACHE.computeIfAbsent(model, OverviewIndex::new);
+        return CACHE.getValue(model);
     }
 
     private static BitSet findEnds(GridModel model, List<Branch> branches) {

@@ -64,6 +64,15 @@ class GridSummaryTest {
     }
 
     @Test
+    void sensorOutOfServiceProvesNoLoadDead() {
+        StationSummary station = summarizeGrid(Map.of("QB", Reading.BAD_QUALITY, "V", Reading.DEAD), true)
+                .listChangedStations(null)
+                .getLast();
+
+        assertThat(station.energization()).isEqualTo(UNKNOWN);
+    }
+
+    @Test
     void countsALoadBehindABadReadingByItsSensor() {
         Map.of(
                         Reading.BAD_QUALITY,
@@ -94,7 +103,12 @@ class GridSummaryTest {
 
     /** Switches without an entry in {@code readings} are closed. */
     private static GridSummary summarizeGrid(Map<String, Reading> readings) {
+        return summarizeGrid(readings, false);
+    }
+
+    private static GridSummary summarizeGrid(Map<String, Reading> readings, boolean isSensorOutOfService) {
         TopologyState topology = new TopologyState(MODEL);
+        topology.setOutOfService(MODEL.getPoints().requireIndex("V"), isSensorOutOfService);
         for (int point = 0; point < MODEL.getPoints().size(); point++) {
             topology.setReading(point, readings.getOrDefault(MODEL.getPoints().getId(point), Reading.CLOSED));
         }

@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,38 @@ class ModelSearchTest {
     }
 
     @Test
+    void indexHasEveryNameThatIdentifiesAnElement() {
+        GridModel model = GridModel.compile(GridGenerator.generate(30, 1));
+        List<SearchHit> elements = listElements(model);
+        Random random = new Random(1);
+        for (int round = 0; round < 300; round++) {
+            SearchHit element = elements.get(random.nextInt(elements.size()));
+            int point = model.getPoints().findIndex(element.id());
+            String name = element.kind() == SearchHit.Kind.SWITCH || element.kind() == SearchHit.Kind.SENSOR
+                    ? model.describePoint(point)
+                    : element.name() + " at " + element.stationName();
+            List<SearchHit> candidates = ModelSearch.listNamedCandidates(
+                            model,
+                            EnumSet.of(element.kind()),
+                            List.of(name.toUpperCase(Locale.ROOT).replace(" ", " \u00a0")))
+                    .toList();
+            assertThat(candidates).as(name).contains(element).hasSizeLessThan(elements.size() / 4);
+        }
+    }
+
+    /** String.toLowerCase gives the last letter another form than Character.toLowerCase. */
+    @Test
+    void resolvesANameWithAFinalSigma() {
+        GridModel model = GridModel.compile(new TestNetworkBuilder()
+                .addBreaker("ΒΟΛΟΣ", "a", "b", Position.OPEN)
+                .buildDefinition());
+
+        assertThat(ElementResolver.requireElement(model, EnumSet.of(SearchHit.Kind.SWITCH), "Βολοσ")
+                        .id())
+                .isEqualTo("ΒΟΛΟΣ");
+    }
+
+    @Test
     void exactMatchInAnotherLetterCaseComesFirst() {
         GridModel model = GridModel.compile(new TestNetworkBuilder()
                 .addBreaker("Überwerk-2", "a", "b", Position.OPEN)
@@ -48,7 +81,9 @@ class ModelSearchTest {
     }
 
     private static List<SearchHit> listElements(GridModel model) {
-        return ModelElements.listElements(model, EnumSet.allOf(SearchHit.Kind.class))
+        return Stream.of(SearchHit.Kind.values())
+                .flatMap(kind -> ModelElements.listElements(
+                        model, kind, IntStream.range(0, ModelElements.countIndices(model, kind))))
                 .toList();
     }
 

@@ -50,6 +50,7 @@ public final class ApiServer implements AutoCloseable {
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final ExecutorService workers = createWorkers();
     private final EventHub eventHub;
+    private final IndexPreparer indexPreparer;
 
     private final int eventLoopCount =
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
@@ -57,6 +58,7 @@ public final class ApiServer implements AutoCloseable {
     private ApiServer(ReplicaService service) {
         vertx = createVertx(eventLoopCount);
         eventHub = EventHub.start(service);
+        indexPreparer = IndexPreparer.start(service);
     }
 
     /** Starts listening. Throws {@link InvalidInputException} for unusable settings. */
@@ -97,6 +99,7 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         eventHub.close();
+        indexPreparer.close();
         Future.join(listeners.stream()
                         .map(listener -> listener.shutdown(SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS))
                         .toList())

@@ -11,9 +11,6 @@ import io.interlock.core.api.telemetry.StationReport.Snapshot;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.decider.Decider;
-import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
@@ -114,8 +111,7 @@ final class WarmUpField {
 
     /** Makes each sensor live if it may reach a source. The cost is linear in the size of the grid. */
     void updateSensors() {
-        ComponentLabels labels =
-                new ComponentLabels(state.getTopology(), new Frame(View.CONDUCTING, Mode.POSSIBLE, null));
+        ComponentLabels labels = ComponentLabels.labelPossible(state.getTopology());
         BitSet liveLabels = new BitSet();
         model.getDefinition()
                 .sources()

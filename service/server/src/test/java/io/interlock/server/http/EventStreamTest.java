@@ -105,12 +105,12 @@ class EventStreamTest {
         try {
             List<CompletableFuture<HttpResponse<InputStream>>> responses = Stream.generate(
                             () -> client.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()))
-                    .limit(300)
+                    .limit(550)
                     .toList();
 
             assertThat(responses)
                     .filteredOn(response -> response.join().statusCode() == 200)
-                    .hasSizeBetween(1, 256);
+                    .hasSizeBetween(300, 512);
             try (Stream<String> stream = replica.streamLines(replica.createRequest("/v1/events?after=0", "admin2"))) {
                 assertThat(readEvent(stream.iterator(), "heartbeat").has("networkVersion"))
                         .isTrue();

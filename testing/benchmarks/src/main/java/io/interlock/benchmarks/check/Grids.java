@@ -3,7 +3,6 @@ package io.interlock.benchmarks.check;
 import io.interlock.core.api.Reading;
 import io.interlock.core.explain.CommandEvaluator;
 import io.interlock.core.explain.Verdict;
-import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
@@ -70,7 +69,7 @@ public final class Grids {
     /** Makes each sensor read what the switch positions imply. */
     static void updateSensors(TopologyState state) {
         GridModel model = state.getModel();
-        ComponentLabels labels = new ComponentLabels(state, Frame.CONDUCTING);
+        ComponentLabels labels = ComponentLabels.labelCertain(state);
         IntSet suppliedLabels = IntOpenHashSet.toSet(model.getDefinition().sources().stream()
                 .mapToInt(source -> labels.getLabel(model.getNodes().requireIndex(source.node()))));
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {

@@ -1,8 +1,10 @@
 package io.interlock.benchmarks.state;
 
+import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
 import io.interlock.console.view.StationView;
+import io.interlock.core.analysis.GridScanner;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.WhatIfRequest;
@@ -17,10 +19,13 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.protocol.http.SearchHit;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
@@ -83,6 +88,16 @@ public final class ReadTimings {
                     .limit(90)
                     .map(station -> view.getStation(station.id()))
                     .toList();
+        });
+        GridScanner scanner = new GridScanner();
+        timeRead("alarm scan", 20, state -> Optional.ofNullable(scanner.scanGrid(state)));
+        timeRead("name resolution", 20, state -> {
+            int device = random.nextInt(state.getModel().getSwitchCount());
+            return ElementResolver.findElements(
+                    state.getModel(),
+                    Set.of(SearchHit.Kind.SWITCH),
+                    List.of(state.getModel().describePoint(device)),
+                    null);
         });
         timeRead("round of an overview stream", 20, state -> new GridView(state).getOverview(null));
     }

@@ -129,7 +129,16 @@ public final class SafetyChecker {
 
     /** Returns the reasons against applying a portable earth at {@code node}. */
     public List<Reason> checkPortableEarth(int node) {
-        return evaluator.checkPortableEarth(node).stream()
+        return selectTagReasons(evaluator.checkPortableEarth(node));
+    }
+
+    /** For plans, which place no tag: as {@link #checkPortableEarth}, without conflicts with permits. */
+    public List<Reason> checkIsolation(int node) {
+        return selectTagReasons(evaluator.checkIsolation(node));
+    }
+
+    private static List<Reason> selectTagReasons(List<Reason> reasons) {
+        return reasons.stream()
                 // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
                 .filter(reason -> reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
                 .toList();

@@ -92,6 +92,7 @@ public final class CommandDecider {
                 reasons,
                 List.copyOf(notes),
                 preview.colorChanges(),
+                preview.omittedChangeCount(),
                 preview.loadsLost());
     }
 

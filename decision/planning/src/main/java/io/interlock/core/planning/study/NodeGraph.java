@@ -9,10 +9,13 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.topology.ComponentLabels;
+import io.interlock.core.prover.topology.IndexSet;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ public final class NodeGraph {
     private final GridModel model;
     private final Adjacency adjacency;
     private final TopologyState topology;
+    private final ArrayDeque<IndexSet> spareSets = new ArrayDeque<>();
 
     NodeGraph(TopologyState topology) {
         this.topology = topology;
@@ -142,7 +146,9 @@ public final class NodeGraph {
     }
 
     public IntStream getSourceNodes() {
-        return getNodes().filter(this::hasSource);
+        return model.getDefinition().sources().stream()
+                .mapToInt(source -> model.getNodes().requireIndex(source.node()))
+                .filter(this::hasSource);
     }
 
     /** Returns whether {@code node} has a grid-forming source. No other supplies a load. */
@@ -177,6 +183,16 @@ public final class NodeGraph {
         IntSet region = new IntLinkedOpenHashSet();
         searchRegion(start, isPassable, node -> !region.add(node));
         return region;
+    }
+
+    /** As {@link #markRegion} through the closed switches, for a region that may be the whole grid. */
+    public BitSet markCertainRegion(IntStream start) {
+        return ComponentLabels.labelCertain(topology).markReachableNodes(start);
+    }
+
+    /** Returns the nodes that a source reaches through the switches that {@link #mayConduct}. */
+    public BitSet markPossiblySupplied() {
+        return ComponentLabels.labelPossible(topology).markReachableNodes(getSourceNodes());
     }
 
     /** As {@link #collectRegion}, for a large region. */
@@ -217,23 +233,23 @@ public final class NodeGraph {
 
     private boolean traverseNodes(
             IntStream start, IntPredicate isPassable, boolean crossesBranches, IntPredicate isTarget) {
-        BitSet visited = new BitSet();
-        IntArrayList queue = IntArrayList.toList(start.distinct());
-        queue.forEach(visited::set);
-        for (int index = 0; index < queue.size(); index++) {
-            int node = queue.getInt(index);
-            if (isTarget.test(node)) {
-                return true;
-            }
-            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+        // A predicate may start another search.
+        IndexSet visited = spareSets.isEmpty() ? new IndexSet(model.getNodes().size()) : spareSets.pop();
+        start.forEachOrdered(visited::add);
+        boolean isFound = false;
+        for (int index = 0; index < visited.size() && !isFound; index++) {
+            int node = visited.getMember(index);
+            isFound = isTarget.test(node);
+            for (int edge = adjacency.getFirstEdge(node); !isFound && edge < adjacency.getFirstEdge(node + 1); edge++) {
                 int target = adjacency.getTarget(edge);
-                if (!visited.get(target) && isCrossed(edge, isPassable, crossesBranches)) {
-                    visited.set(target);
-                    queue.add(target);
+                if (!visited.contains(target) && isCrossed(edge, isPassable, crossesBranches)) {
+                    visited.add(target);
                 }
             }
         }
-        return false;
+        visited.clear();
+        spareSets.push(visited);
+        return isFound;
     }
 
     private boolean isCrossed(int edge, IntPredicate isPassable, boolean crossesBranches) {

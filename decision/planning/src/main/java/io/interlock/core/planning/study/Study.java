@@ -73,9 +73,9 @@ public final class Study {
                 .reasons();
     }
 
-    /** Returns the reasons that refuse a portable earth at {@code node}. */
+    /** Returns the rules that a portable earth at {@code node} would violate. */
     public List<Reason> checkPortableEarth(int node) {
-        return checker.checkPortableEarth(node);
+        return checker.checkIsolation(node);
     }
 
     /**

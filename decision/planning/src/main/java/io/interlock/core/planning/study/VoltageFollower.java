@@ -25,19 +25,21 @@ final class VoltageFollower {
         this.graph = graph;
         this.undoLog = undoLog;
         model = graph.getModel();
-        energizedNodes = graph.markRegion(graph.getSourceNodes(), graph::isClosed);
+        energizedNodes = graph.markCertainRegion(graph.getSourceNodes());
         BitSet possiblySupplied = null;
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             int node = model.getNode1(sensor);
             if (graph.isLiveSensor(sensor) && !energizedNodes.get(node)) {
                 if (possiblySupplied == null) {
-                    possiblySupplied = graph.markRegion(graph.getSourceNodes(), graph::mayConduct);
+                    possiblySupplied = graph.markPossiblySupplied();
                 }
                 indirectInfeeds.set(node, possiblySupplied.get(node));
                 unexplainedSensors.set(sensor, !possiblySupplied.get(node));
             }
         }
-        energizedNodes.or(graph.markRegion(indirectInfeeds.stream(), graph::isClosed));
+        if (!indirectInfeeds.isEmpty()) {
+            energizedNodes.or(graph.markCertainRegion(indirectInfeeds.stream()));
+        }
     }
 
     BitSet getEnergizedNodes() {

@@ -1,5 +1,6 @@
 package io.interlock.core.planning.supply;
 
+import java.util.BitSet;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.schedule.SupplyPlan.Cause;
@@ -27,6 +28,9 @@ public final class Blockers {
     private final GridModel model;
     private final Restrictions restrictions;
     private final Int2ObjectMap<Blocker> nodeBlockers = new Int2ObjectOpenHashMap<>();
+    /** The keys of {@link #nodeBlockers}, which every route search tests for each edge. */
+    private final BitSet blockedNodes = new BitSet();
+
     private final Int2ObjectMap<Blocker> refusedSwitches = new Int2ObjectOpenHashMap<>();
 
     /** Finds the blocked nodes, except tripped equipment. */
@@ -77,7 +81,10 @@ public final class Blockers {
                 device -> graph.mayConduct(device)
                         && !canOpen(device)
                         && graph.getTerminals(device).allMatch(isAvailable));
-        region.intStream().filter(isAvailable).forEach(node -> nodeBlockers.put(node, blocker));
+        region.intStream().filter(isAvailable).forEach(node -> {
+nodeBlockers.put(node, blocker);
+blockedNodes.set(node);
+});
         return true;
     }
 
@@ -87,7 +94,7 @@ public final class Blockers {
     }
 
     boolean isBlocked(int node) {
-        return nodeBlockers.containsKey(node);
+        return blockedNodes.get(node);
     }
 
     boolean isUsableDeadNode(int node) {

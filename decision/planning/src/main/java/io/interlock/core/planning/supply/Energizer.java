@@ -1,5 +1,6 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
@@ -277,8 +278,14 @@ final class Energizer {
 
     /** Returns whether energizing {@code node} needs a disconnector opened. */
     boolean hasBlockedNeighbor(int node) {
-        return graph.getSwitches(node)
-                .anyMatch(device ->
-                        graph.isClosedDisconnector(device) && blockers.isBlocked(graph.getOtherTerminal(device, node)));
+        Adjacency adjacency = plan.getModel().getAdjacency();
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            if (blockers.isBlocked(adjacency.getTarget(edge))
+                    && adjacency.getKind(edge).isSwitch()
+                    && graph.isClosedDisconnector(adjacency.getElement(edge))) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -7,7 +7,6 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
-import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
 import java.util.List;
@@ -34,18 +33,9 @@ enum ColorFact {
     /** Whether an earthing switch or sensor counts that is only possibly closed or live. */
     final boolean includesUncertainPoints;
 
-    private final View view;
-    private final Mode mode;
-
     ColorFact(View view, Mode mode, int features) {
-        this.view = view;
-        this.mode = mode;
         this.features = features;
         edges = EdgeFilter.of(view, mode);
         includesUncertainPoints = mode == Mode.POSSIBLE && (features & REPORTED_LIVE_SENSOR) == 0;
-    }
-
-    Frame getFrame() {
-        return new Frame(view, mode, null);
     }
 }

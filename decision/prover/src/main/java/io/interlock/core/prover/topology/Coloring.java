@@ -3,9 +3,12 @@ package io.interlock.core.prover.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.SectionColor;
-import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -34,28 +37,45 @@ public final class Coloring extends ColorEvidence {
     private Coloring(NetworkState state) {
         model = state.getModel();
         OverlayGraph graph = new OverlayGraph(state);
-        Map<Frame, ComponentLabels> labelsByFrame = new HashMap<>();
+        IntList earthNodes = listActiveNodes(state, 0, model.getSwitchCount());
+        earthNodes.addAll(state.getEarthedNodes());
+        IntList voltageNodes =
+                listActiveNodes(state, model.getSwitchCount(), model.getPoints().size());
+        model.getDefinition()
+                .sources()
+                .forEach(source -> voltageNodes.add(model.getNodes().requireIndex(source.node())));
+        Map<EdgeFilter, ComponentLabels> labelsByEdges = new HashMap<>();
         for (ColorFact fact : EnumSet.complementOf(EnumSet.of(ColorFact.IS_SUPPLIED))) {
-            Frame frame = fact.getFrame();
-            Extent extent = new Extent(
-                    labelsByFrame.computeIfAbsent(
-                            frame, key -> new ComponentLabels(model, edge -> graph.hasEdge(fact.edges, edge))),
-                    new BitSet());
-            for (int node = 0; node < model.getNodes().size(); node++) {
-                if (graph.hasFeature(fact, node)) {
-                    extent.components().set(extent.labels().getLabel(node));
+            ComponentLabels labels =
+                    labelsByEdges.computeIfAbsent(fact.edges, edges -> ComponentLabels.labelGraph(state, edges));
+            BitSet components = new BitSet();
+            IntList featureNodes = fact.features == Feature.EARTH ? earthNodes : voltageNodes;
+            for (int index = 0; index < featureNodes.size(); index++) {
+                int node = featureNodes.getInt(index);
+                int label = labels.getLabel(node);
+                if (!components.get(label) && graph.hasFeature(fact, node)) {
+                    components.set(label);
                 }
             }
-            extents.put(fact, extent);
+            extents.put(fact, new Extent(labels, components));
         }
-        certainComponents = requireNonNull(labelsByFrame.get(ColorFact.IS_ENERGIZED.getFrame()));
+        Extent energized = requireNonNull(extents.get(ColorFact.IS_ENERGIZED));
+        certainComponents = energized.labels();
         componentIslands = new int[certainComponents.getComponentCount()];
         Arrays.fill(componentIslands, NO_ISLAND);
-        for (int node = 0; node < model.getNodes().size(); node++) {
-            if (isEnergized(node) && componentIslands[certainComponents.getLabel(node)] == NO_ISLAND) {
-                componentIslands[certainComponents.getLabel(node)] = islandCount++;
+        energized.components().stream().forEach(component -> componentIslands[component] = islandCount++);
+    }
+
+    /** Lists the nodes of the earthing switches or sensors in the range of points that are not known to be open or dead. */
+    private static IntList listActiveNodes(NetworkState state, int startPoint, int endPoint) {
+        GridModel model = state.getModel();
+        IntList nodes = new IntArrayList();
+        for (int point = startPoint; point < endPoint; point++) {
+            if (model.getNode2(point) == IdIndex.ABSENT && state.getStatus(point) != 0) {
+                nodes.add(model.getNode1(point));
             }
         }
+        return nodes;
     }
 
     public SectionColor getColor(int section) {

@@ -14,9 +14,9 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SectionSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The sections whose color a command changes. A {@link ColorFact} changes at a node only if it changes at a terminal in
@@ -24,6 +24,9 @@ import java.util.List;
  */
 public final class CommandEffect {
     private static final EdgeFilter POSSIBLE_ZONE = EdgeFilter.of(View.ISOLATION, Mode.POSSIBLE);
+
+    /** An earth on a live line changes its whole voltage level, which has over 100,000 sections at 4,200 stations. */
+    public static final int MAX_LISTED_SECTIONS = 2_000;
 
     private final TopologyState state;
     private final GridModel model;
@@ -56,22 +59,51 @@ public final class CommandEffect {
     }
 
     public Preview createPreview() {
-        int[] sections = collectSections(changedNodes).toArray();
+        int[] changedSections = collectSections(changedNodes).toArray();
+        int[] sections = changedSections.length <= MAX_LISTED_SECTIONS ? changedSections : selectNearSections();
         List<SectionColor> before = colorSections(sections, !movement.isClose());
         List<SectionColor> after = colorSections(sections, movement.isClose());
-        List<ColorChange> changes = new ArrayList<>();
-        IntArrayList lostLoads = new IntArrayList();
-        for (int index = 0; index < sections.length; index++) {
-            int section = sections[index];
-            changes.add(new ColorChange(
-                    model.getSectionId(section), model.describeSection(section), before.get(index), after.get(index)));
-            if (rankSupply(after.get(index)) < rankSupply(before.get(index))) {
-                model.getSectionNodes(section).forEach(member -> lostLoads.addAll(model.getNodeCustomers(member)));
-            }
+        List<ColorChange> changes = IntStream.range(0, sections.length)
+                .mapToObj(index -> new ColorChange(
+                        model.getSectionId(sections[index]),
+                        model.describeSection(sections[index]),
+                        before.get(index),
+                        after.get(index)))
+                .toList();
+        return new Preview(changes, changedSections.length - sections.length, listLostLoads());
+    }
+
+    /** Returns the changed sections of the device's station, and then those that the searches reached first, sorted. */
+    private int[] selectNearSections() {
+        int station = model.getNodeStation(movement.node1());
+        return IntStream.concat(
+                        changedNodes.intStream().filter(node -> model.getNodeStation(node) == station),
+                        changedNodes.intStream())
+                .map(model::getNodeSection)
+                .distinct()
+                .limit(MAX_LISTED_SECTIONS)
+                .sorted()
+                .toArray();
+    }
+
+    /** Closing a switch removes no path to a supply. */
+    private List<String> listLostLoads() {
+        if (movement.isClose()) {
+            return List.of();
         }
-        return new Preview(
-                changes,
-                lostLoads.intStream().sorted().mapToObj(model.getLoads()::getId).toList());
+        int[] sections = collectSections(IntArrayList.toList(changedNodes
+                        .intStream()
+                        .filter(node -> !model.getNodeCustomers(node).isEmpty())))
+                .toArray();
+        List<SectionColor> before = colorSections(sections, true);
+        List<SectionColor> after = colorSections(sections, false);
+        return IntStream.range(0, sections.length)
+                .filter(index -> rankSupply(after.get(index)) < rankSupply(before.get(index)))
+                .flatMap(index -> model.getSectionNodes(sections[index]).intStream())
+                .flatMap(node -> model.getNodeCustomers(node).intStream())
+                .sorted()
+                .mapToObj(model.getLoads()::getId)
+                .toList();
     }
 
     private List<SectionColor> colorSections(int[] sections, boolean isClosed) {

@@ -10,7 +10,7 @@ public final class IndexSet {
     private int[] members = new int[64];
     private int size;
 
-    IndexSet(int capacity) {
+    public IndexSet(int capacity) {
         words = new long[capacity / Long.SIZE + 1];
     }
 

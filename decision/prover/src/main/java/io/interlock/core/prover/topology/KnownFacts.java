@@ -54,6 +54,14 @@ final class KnownFacts {
         }
     }
 
+    /** Marks the two facts as false at all nodes. */
+    void markFalse(ColorFact fact, ColorFact otherFact) {
+        char bits = (char) ((1 << fact.index) | (1 << otherFact.index));
+        for (int node = 0; node < flags.length; node++) {
+            flags[node] |= bits;
+        }
+    }
+
     /** Marks the two facts as false at all nodes, and forgets all others. */
     void resetToFalse(ColorFact fact, ColorFact otherFact) {
         Arrays.fill(flags, (char) ((1 << fact.index) | (1 << otherFact.index)));

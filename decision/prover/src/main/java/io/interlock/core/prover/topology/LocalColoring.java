@@ -2,6 +2,7 @@ package io.interlock.core.prover.topology;
 
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.search.Workspace;
@@ -36,6 +37,8 @@ public final class LocalColoring extends ColorEvidence {
     private long changeCount = Integer.MIN_VALUE;
     private long chargedStepCount;
     private int maxFalseComponentSize;
+    /** Whether the device's position has earthed a large component. Without that position, each search would flood it again. */
+    private boolean hasOverlayForgottenEarths;
 
     LocalColoring(TopologyState state) {
         this.state = state;
@@ -74,11 +77,12 @@ public final class LocalColoring extends ColorEvidence {
                 && graph.explainedNodes.size() == 0) {
             return;
         }
+        boolean restoresEarths = hasOverlayForgottenEarths;
         known.clearTrueFacts();
         IntList explainedNodes = graph.explainedNodes.toList();
         graph.explainedNodes.clear();
         explainedNodes.forEach(this::repairNode);
-        if (previousDevice != IdIndex.ABSENT) {
+        if (previousDevice != IdIndex.ABSENT && previousDevice != device) {
             repairKey(previousDevice);
         }
         int resetCost = model.getNodes().size() / RESET_NODES_PER_CHANGE + maxFalseComponentSize;
@@ -87,6 +91,11 @@ public final class LocalColoring extends ColorEvidence {
             resetFacts();
         }
         changeCount = state.getChangeCount();
+        if (restoresEarths) {
+            known.markFalse(ColorFact.IS_EARTHED, ColorFact.MAY_BE_EARTHED);
+            repairEarths();
+        }
+        hasOverlayForgottenEarths = false;
         if (device != IdIndex.ABSENT) {
             repairKey(device);
         }
@@ -129,6 +138,10 @@ public final class LocalColoring extends ColorEvidence {
     private void resetFacts() {
         maxFalseComponentSize = 0;
         known.resetToFalse(ColorFact.IS_EARTHED, ColorFact.MAY_BE_EARTHED);
+        repairEarths();
+    }
+
+    private void repairEarths() {
         state.getEarthedNodes().forEach(this::repairNode);
         state.getGuide().getEarthingSwitches().forEach(this::repairKey);
     }
@@ -178,6 +191,7 @@ public final class LocalColoring extends ColorEvidence {
     private void forgetComponent(ColorFact fact, int start) {
         if (!tryForgetComponent(fact, start, LARGE_COMPONENT_SIZE)) {
             known.forgetFalse(fact);
+            hasOverlayForgottenEarths |= fact.features == Feature.EARTH;
         }
     }
 

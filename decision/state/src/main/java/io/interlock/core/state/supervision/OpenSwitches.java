@@ -12,6 +12,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.table.NetworkTables;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Why each switch is open, and who has released it. The release is part of its history, so a movement ends it. */
@@ -81,6 +82,15 @@ public final class OpenSwitches {
     static boolean hasTripped(SwitchKind kind, PointHistory history) {
         return history.lastMovement() != null
                 && isTrip(requireNonNullElse(history.kindAtMovement(), kind), history.lastMovement());
+    }
+
+    /** Passes each switch whose last movement may be a trip to {@code action}. It skips the points without a history. */
+    public static void forEachTrippedSwitch(Supervision supervision, GridModel model, IntConsumer action) {
+        supervision.points.forEachPoint(point -> {
+            if (model.isSwitch(point) && hasTripped(model.getSwitchKind(point), supervision.points.getHistory(point))) {
+                action.accept(point);
+            }
+        });
     }
 
     public static boolean isTrip(SwitchKind kind, Movement movement) {

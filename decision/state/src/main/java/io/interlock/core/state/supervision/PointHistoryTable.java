@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link PointHistory} of each point. */
@@ -90,8 +91,8 @@ final class PointHistoryTable {
         return stored;
     }
 
-    boolean hasHistory(int point) {
-        return histories.get(point) != null;
+    void forEachPoint(IntConsumer action) {
+        histories.forEachNonBlank(action);
     }
 
     PointHistory getHistory(int point) {

@@ -45,11 +45,9 @@ public final class SettledSwitches {
                 .flatMap(alarm -> alarm.points().stream())
                 .mapToInt(this::findSwitch)
                 .filter(device -> device != IdIndex.ABSENT && isReclosed(device) && isRestConfirmed(device));
-        return IntStream.concat(
-                        reclosed,
-                        IntStream.range(0, model.getSwitchCount())
-                                .filter(supervision.points::hasHistory)
-                                .filter(this::isArchivingDue))
+        IntStream.Builder points = IntStream.builder();
+        supervision.points.forEachPoint(points);
+        return IntStream.concat(reclosed, points.build().filter(model::isSwitch).filter(this::isArchivingDue))
                 .distinct()
                 .limit(MAX_SWITCHES_PER_SCAN)
                 .mapToObj(model.getPoints()::getId)

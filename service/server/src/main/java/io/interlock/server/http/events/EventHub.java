@@ -38,7 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventHub implements AutoCloseable {
     public static final String MEDIA_TYPE = "text/event-stream";
-    private static final int MAX_SUBSCRIBERS = 512;
+    /** One account gets half, which covers the 300 consoles of the large size even if they share it. */
+    private static final int MAX_SUBSCRIBERS = 1_024;
+
     private static final int MAX_CACHED_BATCHES = 64;
     private static final int MAX_JOINED_BYTES = 16 << 10;
     private static final long PUBLISH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -68,6 +70,9 @@ public final class EventHub implements AutoCloseable {
     private final LinkedHashMap<Long, ArchiveBatch> batchByCursor = new LinkedHashMap<>();
     private final Thread thread = Thread.ofPlatform().name("event-hub").daemon().unstarted(this::runRounds);
     private @Nullable GridView previousView;
+    /** The view before {@link #previousView}, whose context the next round reuses. */
+    private @Nullable GridView olderView;
+
     private @Nullable Publication publication;
     private long round;
     private long roundStartNs = System.nanoTime();
@@ -195,12 +200,16 @@ public final class EventHub implements AutoCloseable {
             batchByCursor.clear();
             return;
         }
-        GridView view = service.queryVersion(ReplicaService.SYSTEM_USER, QueryClass.INTERACTIVE, GridView::new)
+        GridView discarded = olderView;
+        olderView = null;
+        GridView view = service.queryVersion(
+                        ReplicaService.SYSTEM_USER, QueryClass.INTERACTIVE, state -> new GridView(state, discarded))
                 .get();
         Archive archive = service.queryArchive(ReplicaService.SYSTEM_USER, Function.identity())
                 .get();
         publication = new Publication(
                 ++round, roundStartNs, view, new EventFrame(view, previousView), archive, archive.getLastVersion());
+        olderView = previousView;
         previousView = view;
     }
 
