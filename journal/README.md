@@ -12,6 +12,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Checks of version 5.0.0](checks-of-5.0.0.md)
 - [Client failover](client-failover.md)
 - [Where a cluster's time goes](cluster-capacity.md)
+- [Concurrent checks](concurrent-checks.md)
 - [Cluster identity and forced recovery](cluster-identity.md)
 - [Start-up and the first command](cold-start.md)
 - [Finding the permits that a command conflicts with](conflicts.md)

@@ -1,5 +1,7 @@
 # Capacity: handing over checked proofs
 
+[Concurrent checks](concurrent-checks.md) replaced this design in 5.0.0.
+
 **Problem.** Even with [parallel refusals](parallel-refusals.md), 3.0.0 made fewer decisions a second than 1.0.0, and half of the target of 20,000.
 
 ## The state thread

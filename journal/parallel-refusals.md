@@ -1,5 +1,7 @@
 # Refusing commands in parallel
 
+[Concurrent checks](concurrent-checks.md) replaced this design in 5.0.0.
+
 **Problem.** At capacity, deciding took about 70% of the leader's state thread, and two thirds of the commands are refused. A refusal changes no table, but it must
 be right for exactly the version that it names, because followers and the audit decide it again there.
 

@@ -1,5 +1,7 @@
 # Two tiers
 
+[Concurrent checks](concurrent-checks.md) replaced this design in 5.0.0.
+
 ## Problem
 
 In 2.0.0 every search ran on the leader's state thread. One request held it for up to 281 ms, and all others, emergency openings

@@ -36,7 +36,7 @@ const FILTERS = [
 /** Returns the replay's parameters for `record`. A decision opens on the state that it was checked on. */
 export function createReplayParameters({ kind, networkVersion, stations, devices, id }) {
   return {
-    at: kind === "DECISION" ? networkVersion - 1 : networkVersion,
+    ...(kind !== "DECISION" && { at: networkVersion }),
     ...(stations.length > 0 && { id: stations[0] }),
     ...(stations.length === 1 && devices.length === 1 && { select: devices[0] }),
     ...(kind === "DECISION" && { decision: id }),

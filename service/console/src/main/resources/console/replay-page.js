@@ -189,7 +189,8 @@ export function createReplayPage({ parameters }) {
     if (decisionId !== decision?.decisionId) {
       decision = decisionId && (await getResource(encodePath`/v1/decisions/${decisionId}`));
     }
-    const loaded = await callReplay("/state", { at: at ?? range.last.networkVersion, ...(id && { station: id }) });
+    const loadedAt = at ?? (decision || range.last).networkVersion;
+    const loaded = await callReplay("/state", { at: loadedAt, ...(id && { station: id }) });
     const key = JSON.stringify([loaded.overview.modelHash, id]);
     const [nextDiagram, nextRecords] = await Promise.all([
       key === diagramKey ? diagram : loadDiagram(loaded, selectEquipment),

@@ -23,8 +23,8 @@ import java.util.random.RandomGenerator;
  * @param encoderExecutor encodes the leader's entries and responses; it must run its tasks in order, one at a time
  * @param backgroundExecutor archives, encodes snapshots and compiles models
  * @param queryExecutor runs the users' heavy queries
- * @param workerThreads verify decisions and search for hard proofs; each must run its tasks in order, one at a time
- * @param refusalThreads refuse commands for a busy leader, whose log waits for them; there may be none
+ * @param workerThreads check commands on the leader, and verify decisions on a follower; each must run its tasks in order, one at a time
+ *
  * @param wallClock labels decisions; no rule reads it
  * @param random used at start only; it must not repeat its values after a restart
  * @param fatalErrorHandler ends the process
@@ -37,7 +37,7 @@ public record ReplicaEnvironment(
         Executor backgroundExecutor,
         Executor queryExecutor,
         List<Executor> workerThreads,
-        List<Executor> refusalThreads,
+
         Network network,
         ReplicatedLog log,
         Archive archive,

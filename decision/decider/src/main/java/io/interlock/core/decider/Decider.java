@@ -9,13 +9,15 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.decider.check.DecisionContext;
+import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.RecentEntries;
+import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.decider.request.AccountDecider;
 import io.interlock.core.decider.request.ReleaseDecider;
 import io.interlock.core.decider.request.RequestRouter;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateWriter;
@@ -48,6 +50,7 @@ public final class Decider {
     private final long term;
     private final ArchiveLookup archive;
     private final Consumer<AppliedEntry> sink;
+    private final RecentEntries recentEntries = new RecentEntries();
     /** The gateways whose links date from an earlier term, until they send a batch in this one. */
     private final Set<String> unconfirmedGateways = new TreeSet<>();
 
@@ -142,13 +145,28 @@ public final class Decider {
 
     /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */
     public Receipt decideRequest(Submission submission) {
-        return emitAnswer(answerRequest(submission));
+        return decideRequest(submission, state);
     }
 
-    /** As {@link #decideRequest}, but emits nothing and returns null if the work exceeds what {@code attempt} allows. */
-    public @Nullable Receipt tryRequest(Submission submission, SearchAttempt attempt) {
-        EntryContent.Answer answer =
-                attempt.runCheck(state.getTopology().getWorkspace(), () -> answerRequest(submission));
+    /** As {@link #decideRequest(Submission)}, with the indexes of {@code context}, which it moves to the current version. */
+    public Receipt decideRequest(Submission submission, InterlockState context) {
+        if (!context.equals(state)) {
+            context.moveToVersion(writer.getVersion());
+        }
+        return emitAnswer(
+                RequestRouter.answerRequest(new DecisionContext(context, archive, logTimeMs, wallTimeMs), submission));
+    }
+
+    /**
+     * As {@link #decideRequest(Submission)}, without any search, unless the request no longer
+     * needs one. Emits nothing and returns null if the entries since the check have outdated it.
+     */
+    public @Nullable Receipt decideCheckedRequest(CheckedRequest checked) {
+        // The permit of a dispatch may have expired in the last tick.
+        if (RequestedCommand.findCommand(state, checked.getSubmission().request()) == null) {
+            return decideRequest(checked.getSubmission());
+        }
+        EntryContent.Answer answer = checked.validateAnswer(state, recentEntries, logTimeMs, wallTimeMs);
         return answer == null ? null : emitAnswer(answer);
     }
 
@@ -180,10 +198,6 @@ public final class Decider {
         emitEntry(new EntryContent.Streams(gateway, StreamFilter.filterBatch(state, batch, catalogId, logTimeMs)));
     }
 
-    private EntryContent.Answer answerRequest(Submission submission) {
-        return RequestRouter.answerRequest(new DecisionContext(state, archive, logTimeMs, wallTimeMs), submission);
-    }
-
     private Receipt emitAnswer(EntryContent.Answer answer) {
         emitEntry(answer);
         return answer.receipt();
@@ -211,6 +225,7 @@ public final class Decider {
         if (!applied.effects().applied()) {
             throw new IllegalStateException("startTerm was not called for term " + term);
         }
+        recentEntries.addEntry(entry, applied.effects(), null);
         sink.accept(applied);
     }
 }

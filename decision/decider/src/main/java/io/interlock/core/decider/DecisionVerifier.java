@@ -13,11 +13,15 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.decider.check.DecisionContext;
 import io.interlock.core.decider.check.SafetyChecker;
+import io.interlock.core.decider.check.SearchResults;
+import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.RecentEntries;
 import io.interlock.core.decider.request.RequestRouter;
 import io.interlock.core.explain.Verdict;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.ConcurrentCheck;
 import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -53,20 +57,27 @@ public final class DecisionVerifier {
         }
     }
 
-    /**
-     * Returns how the decision in {@code entry} differs from one made now on {@code predecessor}, the state before the
-     * entry. Returns null if they agree, if the entry holds no decision, or if it does not apply to that state.
-     * Unless {@link #canReplayDecision}, it checks only what does not depend on the rules.
-     */
+    /** As {@link #findMismatch(InterlockState, LoggedDecision)}, for an {@code entry} that was wholly decided on {@code predecessor}. */
     public static @Nullable String findMismatch(InterlockState predecessor, LogEntry entry) {
-        if (!(entry.content() instanceof EntryContent.Answer logged)
-                || !(logged.receipt().reply() instanceof Decision decision)
-                || entry.predecessorVersion() != predecessor.getVersion()
-                || entry.term() != predecessor.getTerm()) {
+        LoggedDecision logged = LoggedDecision.findDecision(predecessor.publishVersion(), entry, new RecentEntries());
+        return logged == null ? null : findMismatch(predecessor, logged);
+    }
+
+    /**
+     * Returns how {@code loggedDecision} differs from one made now on the same versions. Returns null if they agree, or if the entry
+     * does not apply to its predecessor. Unless {@link #canReplayDecision}, it checks only what does not depend on the rules.
+     * {@code context} may be at any version, and ends at the predecessor.
+     */
+    public static @Nullable String findMismatch(InterlockState context, LoggedDecision loggedDecision) {
+        LogEntry entry = loggedDecision.entry();
+        EntryContent.Answer logged = loggedDecision.answer();
+        Decision decision = loggedDecision.decision();
+        context.moveToVersion(loggedDecision.predecessor());
+        if (entry.predecessorVersion() != context.getVersion() || entry.term() != context.getTerm()) {
             return null;
         }
         String subject = "Decision " + decision.decisionId();
-        if (predecessor.isTimerDue(entry.logTimeMs())) {
+        if (context.isTimerDue(entry.logTimeMs())) {
             return subject + " ignores a staleness or expiry that was due at log time " + entry.logTimeMs();
         }
         Submission submission = logged.receipt().submission();
@@ -74,21 +85,39 @@ public final class DecisionVerifier {
                 ? command.toApiRequest(null)
                 : submission.request();
         if (request instanceof Request.Dispatch dispatch
-                && predecessor.findOutstandingPermit(dispatch.permitId()) == null) {
+                && context.findOutstandingPermit(dispatch.permitId()) == null) {
             return decision.outcome() == Outcome.REFUSED && logged.permit() == null
                     ? null
                     : subject + " uses permit " + dispatch.permitId() + ", which is not outstanding";
         }
-        if (!canReplayDecision(predecessor, decision)) {
+        ConcurrentCheck check = logged.check();
+        if (check != null && loggedDecision.laterEntries() != null) {
+            String defect = RecentEntries.findDefect(context, logged, entry.logTimeMs(), loggedDecision.laterEntries());
+            if (defect != null) {
+                return subject + " is outdated: " + defect;
+            }
+        }
+        if (!canReplayDecision(context, loggedDecision)) {
             return null;
         }
         EncodedProof proof = decision.outcome() == Outcome.REFUSED
                 ? null
                 : Objects.requireNonNullElse(logged.proof(), new EncodedProof(new byte[0]));
         try {
-            DecisionContext context =
-                    new DecisionContext(predecessor, ArchiveLookup.EMPTY, entry.logTimeMs(), entry.wallTimeMs(), proof);
-            EntryContent.Answer replayed = RequestRouter.answerRequest(context, submission);
+            EntryContent.Answer replayed = check == null
+                    ? RequestRouter.answerRequest(
+                            new DecisionContext(
+                                    context,
+                                    ArchiveLookup.EMPTY,
+                                    entry.logTimeMs(),
+                                    entry.wallTimeMs(),
+                                    proof,
+                                    new SearchResults(context.getVersion(), entry.logTimeMs())),
+                            submission)
+                    : replayConcurrentCheck(context, loggedDecision, check, proof);
+            if (replayed == null) {
+                return subject + " does not hold both on its network version and on the predecessor of its entry";
+            }
             Summary expected = summarizeAnswer(replayed);
             Summary actual = summarizeAnswer(logged);
             if (proof != null && expected.outcome() == Outcome.REFUSED) {
@@ -118,8 +147,33 @@ public final class DecisionVerifier {
         }
     }
 
-    /** Returns false if another evaluator made {@code decision}, or if the format level does not log which one did. */
-    public static boolean canReplayDecision(InterlockState predecessor, Decision decision) {
+    /** Returns null if the decision ignores a timer, or cannot be the same on both of its versions. */
+    private static EntryContent.@Nullable Answer replayConcurrentCheck(
+            InterlockState context, LoggedDecision logged, ConcurrentCheck check, @Nullable EncodedProof proof) {
+        context.moveToVersion(logged.getCheckedVersion());
+        CheckedRequest checked = check.logTimeMs() < context.getLogTimeMs() || context.isTimerDue(check.logTimeMs())
+                ? null
+                : new CheckedRequest(context, logged.answer().receipt().submission(), check, proof);
+        context.moveToVersion(logged.predecessor());
+        if (checked == null) {
+            return null;
+        }
+        // A refusal at a work limit says nothing about the permit that a longer search finds.
+        return proof == null && checked.isApproved()
+                ? checked.findCheckedAnswer()
+                : checked.decideAgain(
+                        context, logged.entry().logTimeMs(), logged.entry().wallTimeMs());
+    }
+
+    /**
+     * Returns false if another evaluator made the decision, if the format level does not log which one did, or if its version is
+     * unknown. {@code predecessor} is that of its entry.
+     */
+    public static boolean canReplayDecision(InterlockState predecessor, LoggedDecision logged) {
+        Decision decision = logged.decision();
+        if (logged.laterEntries() == null) {
+            return false;
+        }
         return decision.evaluatorVersion() == null
                 ? predecessor.getFormatLevel() > FormatLevel.OLDEST
                 : decision.evaluatorVersion() == SafetyChecker.EVALUATOR_VERSION;

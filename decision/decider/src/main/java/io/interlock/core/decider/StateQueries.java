@@ -1,37 +1,25 @@
 package io.interlock.core.decider;
 
 import io.interlock.core.api.EncodedModel;
-import io.interlock.core.api.Permit;
 import io.interlock.core.api.RuleModes;
-import io.interlock.core.api.Submission;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.decider.check.DecisionContext;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.decider.request.CommandDecider;
-import io.interlock.core.decider.request.RequestRouter;
 import io.interlock.core.explain.CommandEvaluator;
-import io.interlock.core.kernel.network.NetworkVersion;
-import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.network.OutstandingCommand.Phase;
-import io.interlock.core.prover.search.SearchAttempt;
-import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.prover.topology.TopologyVersion;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
-import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.log.PermitRecord;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the evaluator on a state without deciding or logging anything. */
 public final class StateQueries {
-    /** About 1 ms. */
-    private static final long SUPPORT_STEP_LIMIT = 10_000;
+    /** About 4 ms. */
+    private static final long INDEX_STEP_LIMIT = 40_000;
 
     private StateQueries() {}
 
@@ -41,62 +29,25 @@ public final class StateQueries {
                 .previewCommand(request);
     }
 
-    /** Runs the searches of {@code submission} on {@code state}, for a {@link Decider} at a later version. */
-    public static void searchHints(
-            InterlockState state, Submission submission, ArchiveLookup archive, SearchHints hints) {
-        AtomicReference<EntryContent.@Nullable Answer> answer = new AtomicReference<>();
-        hints.recordSearches(
-                state.getTopology().getWorkspace(),
-                () -> answer.set(RequestRouter.answerRequest(
-                        new DecisionContext(state, archive, state.getLogTimeMs(), 0), submission)));
-        prepareSupports(state, answer.get());
-    }
-
     /**
-     * Proves what later commands must preserve for the permit in {@code answer}, if there is one. The supports go to the shared
-     * cache, which spares the state thread that search once it has issued the same permit. {@code state} stays unchanged.
-     */
-    static void prepareSupports(InterlockState state, EntryContent.@Nullable Answer answer) {
-        PermitRecord record = answer == null ? null : answer.permit();
-        if (record == null || !record.permit().state().isOutstanding()) {
-            return;
-        }
-        Permit permit = record.permit();
-        TopologyState topology = state.getTopology();
-        NetworkVersion original = topology.publishNetwork();
-        topology.putOutstanding(new OutstandingCommand(
-                permit.id(),
-                permit.holder(),
-                state.getTables().permits().getCommand(permit),
-                record.delivery() == null ? Phase.ISSUED : Phase.DISPATCHED,
-                state.getVersion(),
-                0));
-        try {
-            var unused = topology.getWorkMeter()
-                    .runWithin(SUPPORT_STEP_LIMIT, () -> renewSupports(topology, state.getRuleModes()));
-        } catch (WorkMeter.LimitExceededException e) {
-            // The request must not wait any longer, and the state thread searches for what is missing.
-        } finally {
-            topology.moveToNetwork(original);
-        }
-    }
-
-    /**
-     * Does now, within the work limit of a first attempt, what the next check on {@code state} would have to do for its
+     * Does now, within a small work limit, what the next check on {@code state} would have to do for its
      * indexes. Returns whether that is complete.
      */
     public static boolean updateIndexes(InterlockState state) {
         TopologyState topology = state.getTopology();
-        Boolean isComplete = SearchAttempt.FIRST.runCheck(topology.getWorkspace(), () -> {
-            renewSupports(topology, state.getRuleModes()).updateSearchIndexes();
-            return true;
-        });
-        return isComplete != null;
+        try {
+            return topology.getWorkMeter().runWithin(INDEX_STEP_LIMIT, () -> {
+                renewSupports(topology, state.getRuleModes()).updateSearchIndexes();
+                return true;
+            });
+        } catch (WorkMeter.LimitExceededException e) {
+            return false;
+        }
     }
 
     /** Returns a checker with the rule modes and tags of {@code state} on {@code topology}, such as a modified copy. */
     public static SafetyChecker createChecker(InterlockState state, TopologyState topology) {
-        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null);
+        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null, null);
     }
 
     /**

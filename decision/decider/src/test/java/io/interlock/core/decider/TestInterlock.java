@@ -31,6 +31,7 @@ import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.check.ArchiveLookup;
+import io.interlock.core.decider.concurrent.RecentEntries;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -43,6 +44,7 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.StateSnapshot;
+import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -68,6 +70,7 @@ public final class TestInterlock implements ArchiveLookup {
     private final Map<String, Long> epochs = new HashMap<>();
     private final List<FieldCommand> fieldCommands = new ArrayList<>();
     private final List<LogEntry> entries = new ArrayList<>();
+    private final RecentEntries recentEntries = new RecentEntries();
     private InterlockState follower = new InterlockState(models);
     private InterlockState state;
     private Decider decider;
@@ -141,10 +144,13 @@ public final class TestInterlock implements ArchiveLookup {
     private void commitEntry(AppliedEntry applied) {
         LogEntry entry = applied.entry();
         Effects leaderEffects = applied.effects();
-        assertThat(DecisionVerifier.findMismatch(follower, entry)).isNull();
-        if (entry.content() instanceof EntryContent.Answer answer && RefusalDecider.isRefusal(answer.receipt())) {
-            assertEquivalentToTick(entry, leaderEffects, answer.receipt().submission());
+        StateVersion predecessor = follower.publishVersion();
+        LoggedDecision logged = LoggedDecision.findDecision(predecessor, entry, recentEntries);
+        if (logged != null) {
+            assertThat(logged.laterEntries()).isNotNull();
+            assertThat(DecisionVerifier.findMismatch(follower, logged)).isNull();
         }
+        recentEntries.addEntry(entry, leaderEffects, predecessor);
         assertThat(follower.applyEntry(entry, term)).isEqualTo(leaderEffects);
         FormatConverter.requireLevel(leaderEffects.events(), follower.getFormatLevel());
         entries.add(entry);
@@ -168,17 +174,6 @@ public final class TestInterlock implements ArchiveLookup {
                 archive.put(permit.id(), permit);
             }
         }
-    }
-
-    private void assertEquivalentToTick(LogEntry refusal, Effects effects, Submission submission) {
-        InterlockState copy = follower.copy();
-        LogEntry tick = new LogEntry(
-                term, copy.getVersion(), refusal.logTimeMs(), refusal.wallTimeMs(), new EntryContent.Tick());
-        assertThat(RefusalDecider.replaceTick(copy, tick, submission)).isEqualTo(refusal);
-        AppliedEntry appliedTick = new StateWriter(copy).applyEntry(tick, term);
-        assertThat(RefusalDecider.applyReplacement(appliedTick, refusal).effects())
-                .isEqualTo(effects);
-        assertThat(copy.createSnapshot()).isEqualTo(state.createSnapshot());
     }
 
     /** Asserts that both replicas are equal, then rebuilds the follower from its snapshot. */

@@ -69,7 +69,7 @@ class ReadingSelectionTest {
                 new ProofSearch(state.getWorkspace(), Integer.MAX_VALUE), new Traversal(model, new WorkMeter()));
         RuleCheck check = new RuleCheck(
                 SwitchMovement.of(model, new Command(breaker, Action.CLOSE, false)), new Facts(state), checker);
-        check.findViolations(scenario.getModes(), false, null);
+        check.findViolations(scenario.getModes(), false);
 
         assertThat(check.supports()).containsKey(DISCONNECTOR_IN_TRAVEL);
         assertThat(check.passesWithoutSensors(DISCONNECTOR_IN_TRAVEL)).isFalse();

@@ -20,8 +20,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofCodec;
 import io.interlock.core.prover.search.ProofSearch;
-import io.interlock.core.prover.search.SearchAttempt;
-import io.interlock.core.prover.search.SearchHints;
+import io.interlock.core.prover.search.Workspace;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -112,17 +111,18 @@ class SilentAreaTest {
                 .anyMatch(note -> Verdict.isUndecidedRuleNote(note) && note.contains("LOAD_INTERRUPTION"));
     }
 
-    /** The checks share the steps of one last attempt, so that the search of the last one is shortened. */
+    /** The timeout comes during the checks, so that the search of one is shortened, and the later ones have none. */
     @Test
     void refusesAnOpeningWhoseSearchATimeoutShortens() {
         Scenario scenario = createScenarioWithTwoPermits().setReading("SENSOR", Reading.STALE);
 
-        List<Verdict> verdicts = SearchAttempt.withHints(new SearchHints(), true)
-                .runCheck(
-                        scenario.getState().getWorkspace(),
-                        () -> Stream.generate(() -> scenario.checkCommand(openDevice("FEED")))
-                                .limit(100)
-                                .toList());
+        Workspace workspace = scenario.getState().getWorkspace();
+        long lastStep = workspace.getStepCount() + 40_000;
+        List<Verdict> verdicts = workspace.runInterruptibly(
+                () -> workspace.getStepCount() > lastStep,
+                () -> Stream.generate(() -> scenario.checkCommand(openDevice("FEED")))
+                        .limit(100)
+                        .toList());
 
         assertThat(verdicts).allMatch(verdict -> verdict.approval() == null);
         assertThat(verdicts.getFirst().reasons()).noneMatch(Reason::undecided);

@@ -1,31 +1,22 @@
 package io.interlock.core.kernel;
 
 import io.interlock.core.api.ReasonCode;
-import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.model.GridModel;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
 /** The kernel's consent to issue or dispatch a permit, on the state that it checked. Only the kernel creates one. */
 public final class Authorization {
-    final Map<ReasonCode, Support> exactReads;
-    private final GridModel model;
+
     private final CommandRequest request;
     private final List<Claim> preemptions;
     private final Map<ReasonCode, Support> supports;
 
-    Authorization(CommandRequest request, List<Claim> preemptions, RuleCheck check) {
+    Authorization(CommandRequest request, List<Claim> preemptions, Map<ReasonCode, Support> supports) {
         this.request = request;
         this.preemptions = List.copyOf(preemptions);
-        supports = Collections.unmodifiableMap(check.supports());
-        exactReads = check.exactReads();
-        model = check.facts().getModel();
-    }
-
-    boolean isFor(GridModel otherModel, Command command) {
-        return model.equals(otherModel) && request.command().equals(command);
+        this.supports = Collections.unmodifiableMap(supports);
     }
 
     /** The consent holds only for the modes and the override of this request. */

@@ -9,7 +9,6 @@ import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks {@code prover} for the proof of a claim, and checks it. */
@@ -29,26 +28,22 @@ record ClaimChecker(Prover prover, Traversal traversal) {
         if (!prover.expectsSupport(claim)) {
             return isProven(claim) ? Support.UNWATCHABLE : null;
         }
-        Support support = findSupport(claim, null);
+        Support support = recordSupport(claim);
         if (support != null) {
             prover.reportSupport(claim, support);
         }
         return support;
     }
 
-    /** As {@link #findSupport(Claim)}, and passes the {@link Support#ofExactReads} of a valid proof to {@code readConsumer}. */
+    /** As {@link #findSupport}, whether or not the prover expects a support. */
     @Nullable
-    Support findSupport(Claim claim, @Nullable Consumer<Support> readConsumer) {
+    Support recordSupport(Claim claim) {
         Facts facts = claim.formula().isConstant(false) ? claim.facts() : findProvenFacts(claim, true);
         if (facts == null) {
             return null;
         }
         Support.Recorder recorder = facts.recorder();
-        Support support = recorder == null ? Support.EMPTY : new Support(recorder);
-        if (readConsumer != null) {
-            readConsumer.accept(recorder == null ? Support.EMPTY : Support.ofExactReads(recorder, claim.facts()));
-        }
-        return support;
+        return recorder == null ? Support.EMPTY : new Support(recorder);
     }
 
     /** Returns the view on which a proof of {@code claim} was valid, or null. It records the reads of no other proof. */

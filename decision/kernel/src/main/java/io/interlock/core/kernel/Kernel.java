@@ -71,11 +71,10 @@ public final class Kernel {
         int status = Status.of(state.getReading(command.device()), otherPermits);
         RuleCheck check =
                 new RuleCheck(movement, new Facts(state).withStatus(command.device(), status), createChecker(prover));
-        Authorization earlier = prover.findEarlierAuthorization();
-        List<Claim> violations = check.findViolations(
-                request.modes(),
-                command.synchronize(),
-                earlier != null && earlier.isFor(model, command) ? earlier : null);
+        List<Claim> violations = check.findViolations(request.modes(), command.synchronize());
+        if (violations.isEmpty() && !state.isTagged(command.device())) {
+            prover.reportPassedRules();
+        }
         RecloseCheck reclose = new RecloseCheck(check);
         violations.addAll(reclose.findViolations(request, violations));
         if (state.isTagged(command.device()) || check.violatesLockedRule(violations, request.modes())) {
@@ -94,7 +93,8 @@ public final class Kernel {
                     .forEach((rule, support) ->
                             cache.putEntry(new ProvenFormula(model, command, ~rule.ordinal(), support)));
         }
-        return new Judgment(null, violations, unprovenRules, conflicts, new Authorization(request, conflicts, check));
+        return new Judgment(
+                null, violations, unprovenRules, conflicts, new Authorization(request, conflicts, check.supports()));
     }
 
     /** Searches for a few missing supports of permits, as each check does, and returns whether more are missing. */
@@ -105,7 +105,7 @@ public final class Kernel {
     /** Judges a portable earth at {@code node} like closing an earthing switch there. It never authorizes anything. */
     public Judgment judgePortableEarth(int node, RuleModes modes, Prover prover) {
         RuleCheck check = new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover));
-        List<Claim> violations = check.findViolations(modes, false, null);
+        List<Claim> violations = check.findViolations(modes, false);
         boolean isRefused = check.violatesLockedRule(violations, modes);
         List<Claim> conflicts = isRefused
                 ? List.of()
@@ -116,7 +116,7 @@ public final class Kernel {
     /** Returns the rules that a portable earth at {@code node} would violate. Conflicts with permits can still forbid it. */
     public List<Claim> findPortableEarthViolations(int node, RuleModes modes, Prover prover) {
         return new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover))
-                .findViolations(modes, false, null);
+                .findViolations(modes, false);
     }
 
     /** Returns one of the {@code commands} of any device that is not proven to respect a hold on the section of {@code node}, or null. */

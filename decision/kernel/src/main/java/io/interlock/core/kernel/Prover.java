@@ -4,7 +4,6 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Support;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit, except as
@@ -28,10 +27,8 @@ public interface Prover {
         return false;
     }
 
-    /** Returns an authorization of the command by any kernel, or null. Its proofs whose reads are unchanged are not requested. */
-    default @Nullable Authorization findEarlierAuthorization() {
-        return null;
-    }
+    /** Reports that the command passes its own rules on the current readings, before the checks that concern other permits. */
+    default void reportPassedRules() {}
 
     /** Returns the steps after which the check rejects the latest proof, because an outdated cut can be open to the whole grid. */
     default long getCheckStepLimit() {

@@ -26,23 +26,16 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the own rules of one movement.
  *
  * @param facts the current ones, without a permit for {@code movement}
  * @param supports receives those of the rules that pass
- * @param exactReads receives, for each of those rules, all statuses that its check read
  */
-record RuleCheck(
-        SwitchMovement movement,
-        Facts facts,
-        ClaimChecker checker,
-        Map<ReasonCode, Support> supports,
-        Map<ReasonCode, Support> exactReads) {
+record RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker, Map<ReasonCode, Support> supports) {
     RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker) {
-        this(movement, facts, checker, new EnumMap<>(ReasonCode.class), new EnumMap<>(ReasonCode.class));
+        this(movement, facts, checker, new EnumMap<>(ReasonCode.class));
     }
 
     /** A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded. */
@@ -50,37 +43,18 @@ record RuleCheck(
         return synchronizes && rule == ReasonCode.DISCONNECTOR_IN_TRAVEL;
     }
 
-    /**
-     * {@code earlier} must have the same model and command, and so the same formulas. The check of a proof is a function
-     * of its formula and of the statuses that it reads. If those are unchanged, it would accept that proof again, with the
-     * same support. An agreeing support alone would prove the rule, but a verifier could then reject the logged proof.
-     */
-    List<Claim> findViolations(RuleModes modes, boolean synchronizes, @Nullable Authorization earlier) {
+    List<Claim> findViolations(RuleModes modes, boolean synchronizes) {
         List<Claim> violations = new ArrayList<>();
         for (ReasonCode code : movement.mayOpenAnOpenDevice(facts) ? List.<ReasonCode>of() : ReasonCode.CHECKED_CODES) {
             if (Rules.getMode(modes, code, facts.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
                 boolean ignoresSensors = ignoresSensors(code, synchronizes);
-                if (earlier == null || !reuseCheck(code, selectFacts(ignoresSensors), earlier)) {
-                    Claim claim = createClaim(Kind.COMMAND_PASSES, code, ignoresSensors);
-                    if (supports.computeIfAbsent(
-                                    code, unused -> checker.findSupport(claim, reads -> exactReads.put(code, reads)))
-                            == null) {
-                        violations.add(claim);
-                    }
+                Claim claim = createClaim(Kind.COMMAND_PASSES, code, ignoresSensors);
+                if (supports.computeIfAbsent(code, unused -> checker.recordSupport(claim)) == null) {
+                    violations.add(claim);
                 }
             }
         }
         return violations;
-    }
-
-    private boolean reuseCheck(ReasonCode rule, Facts view, Authorization earlier) {
-        Support reads = earlier.exactReads.get(rule);
-        if (reads == null || !reads.agreesWith(view)) {
-            return false;
-        }
-        exactReads.put(rule, reads);
-        supports.put(rule, earlier.getSupports().get(rule));
-        return true;
     }
 
     boolean violatesLockedRule(List<Claim> violations, RuleModes modes) {

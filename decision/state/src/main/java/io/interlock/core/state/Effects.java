@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldCommands the commands to deliver
  * @param proposedModel a model for which {@link InterlockState#prepareActivation} should run in the background
  * @param modelChanged whether the entry activated a model
+ * @param hasPossibleTrip whether the entry reported an opening that counts as a trip
  */
 public record Effects(
         boolean applied,
@@ -24,6 +25,7 @@ public record Effects(
         List<FieldCommand> fieldCommands,
 
         @Nullable EncodedModel proposedModel,
-        boolean modelChanged) {
-    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), null, false);
+        boolean modelChanged,
+        boolean hasPossibleTrip) {
+    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), null, false, false);
 }

@@ -32,6 +32,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.prover.topology.TopologyVersion;
+import io.interlock.core.state.log.ConcurrentCheck;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderContext;
@@ -151,7 +152,13 @@ public final class InterlockState implements OrderContext {
                 users.getCredentials(),
                 overrides.getValues(),
                 proposals.getValues(),
-                tables == null ? null : tables.createSnapshot(getEncodedModel()),
+                tables == null
+                        ? null
+                        : tables.createSnapshot(
+                                getEncodedModel(),
+                                formatLevel < ConcurrentCheck.FORMAT_LEVEL
+                                        ? version
+                                        : version - ConcurrentCheck.MAX_ENTRY_COUNT),
                 formatLevel == FormatLevel.OLDEST ? null : formatLevel,
                 formatLevel < Supervision.FORMAT_LEVEL ? null : getSupervision().createSnapshot(),
                 settings,

@@ -8,10 +8,8 @@ import io.interlock.archive.audit.AuditReport.DecisionRange;
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
-import io.interlock.core.decider.DecisionVerifier;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +24,7 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
     private final List<String> mismatches = new ArrayList<>();
     private final List<String> restores = new ArrayList<>();
     private final List<DecisionRange> unreplayed = new ArrayList<>();
+    private final DecisionReplayer decisions = new DecisionReplayer();
     private StoredEntry lastJournaledEntry = StoredEntry.ORIGIN;
     private boolean isRangeOpen;
     private long nextVersion;
@@ -85,20 +84,17 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
     public boolean visitEntry(InterlockState predecessor, LogEntry entry) {
         isRangeOpen &= predecessor.getVersion() == nextVersion;
         nextVersion = predecessor.getVersion() + 1;
-        unreplayedDecision = entry.content() instanceof EntryContent.Answer answer
-                        && answer.receipt().reply() instanceof Decision decision
-                        && !DecisionVerifier.canReplayDecision(predecessor, decision)
-                ? decision
-                : null;
-        String mismatch = DecisionVerifier.findMismatch(predecessor, entry);
-        if (mismatch != null) {
-            addMismatch(mismatch);
+        DecisionReplayer.Result result = decisions.replayDecision(predecessor, entry);
+        unreplayedDecision = result == null || result.isReplayed() ? null : result.decision();
+        if (result != null && result.mismatch() != null) {
+            addMismatch(result.mismatch());
         }
         return true;
     }
 
     @Override
     public void visitEffects(LogEntry entry, Effects effects) {
+        decisions.addEffects(entry, effects);
         long version = entry.predecessorVersion() + 1;
         ArchiveEntry expected = ArchiveEntry.create(entry, effects);
         StoredEntry stored = archive.findEntry(version);

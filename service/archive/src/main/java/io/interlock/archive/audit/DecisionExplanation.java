@@ -1,5 +1,7 @@
 package io.interlock.archive.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.core.InvalidInputException;
@@ -7,11 +9,13 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.decider.DecisionVerifier;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
+import io.interlock.core.state.log.ConcurrentCheck;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,20 +51,54 @@ public record DecisionExplanation(
         if (decision == null) {
             throw new InvalidInputException("the archive has no decision \"" + decisionId + "\"");
         }
-        List<Replay> replays = new ArrayList<>();
-        HistoryReplayer.replayHistory(archive, history, decision.networkVersion(), (state, entry) -> {
-            if (state.getVersion() == decision.networkVersion()) {
-                replays.add(captureState(state, entry, decision));
-            }
-            return state.getVersion() < decision.networkVersion();
-        });
+        ReplayVisitor visitor = new ReplayVisitor(decision);
+        HistoryReplayer.replayHistory(archive, history, decision.networkVersion(), visitor);
         Permit permit = decision.permitId() == null ? null : archive.findResource(Permit.class, decision.permitId());
-        return new DecisionExplanation(decision, permit, replays.isEmpty() ? null : replays.getFirst());
+        return new DecisionExplanation(decision, permit, visitor.replay);
     }
 
-    private static Replay captureState(InterlockState state, LogEntry entry, Decision decision) {
+    /** Follows the history from the version of a decision to its entry. */
+    private static final class ReplayVisitor implements HistoryReplayer.Visitor {
+        private final Decision decision;
+        private final DecisionReplayer decisions = new DecisionReplayer();
+        private @Nullable StateVersion checkedVersion;
+        private @Nullable Replay replay;
+
+        ReplayVisitor(Decision decision) {
+            this.decision = decision;
+        }
+
+        @Override
+        public boolean visitEntry(InterlockState state, LogEntry entry) {
+            if (state.getVersion() < decision.networkVersion()) {
+                return true;
+            }
+            if (state.getVersion() == decision.networkVersion()) {
+                checkedVersion = state.publishVersion();
+            }
+            if (checkedVersion != null
+                    && entry.content() instanceof EntryContent.Answer answer
+                    && answer.receipt().reply() instanceof Decision logged
+                    && logged.decisionId().equals(decision.decisionId())) {
+                DecisionReplayer.Result result = requireNonNull(decisions.replayDecision(state, entry));
+                state.moveToVersion(checkedVersion);
+                replay = captureState(state, result);
+                return false;
+            }
+            decisions.skipEntry(state);
+            return checkedVersion != null
+                    && state.getVersion() < decision.networkVersion() + ConcurrentCheck.MAX_ENTRY_COUNT;
+        }
+
+        @Override
+        public void visitEffects(LogEntry entry, Effects effects) {
+            decisions.addEffects(entry, effects);
+        }
+    }
+
+    private static Replay captureState(InterlockState state, DecisionReplayer.Result result) {
         GridModel model = state.getModel();
-        int station = model.getStations().findIndex(decision.station());
+        int station = model.getStations().findIndex(result.decision().station());
         Map<String, Reading> readings = new LinkedHashMap<>();
         for (int point = 0; point < model.getPoints().size(); point++) {
             if (model.getPointStation(point) == station) {
@@ -68,8 +106,8 @@ public record DecisionExplanation(
             }
         }
         return new Replay(
-                DecisionVerifier.canReplayDecision(state, decision),
-                DecisionVerifier.findMismatch(state, entry),
+                result.isReplayed(),
+                result.mismatch(),
                 state.getEncodedModel().hash(),
                 readings,
                 state.getStationLinks().stream()

@@ -59,9 +59,9 @@ public final class ContextPool {
         }
     }
 
-    /** Removes the most recently used context for good. The caller must move it to a version. */
+    /** Removes the least recently used context for good, for a caller that needs no indexes. The caller must move it to a version. */
     public synchronized InterlockState takeContext() {
-        InterlockState context = lendNewest();
+        InterlockState context = idleContexts.isEmpty() ? createContext() : idleContexts.removeLast();
         contextCount--;
         return context;
     }

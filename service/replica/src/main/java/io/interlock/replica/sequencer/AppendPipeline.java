@@ -13,10 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +38,10 @@ final class AppendPipeline {
     private int uncommittedEntryCount;
     private Consumer<Effects> commitListener = effects -> {};
 
-    /** Completes when the encoder thread has been given every closed batch. */
-    private CompletableFuture<?> lastHandOff = CompletableFuture.allOf();
-
     private static final class Batch {
         final List<AppliedEntry> entries = new ArrayList<>();
         final List<Runnable> commitActions = new ArrayList<>();
-        final Map<Integer, CompletableFuture<AppliedEntry>> replacementByIndex = new HashMap<>();
+
         long appendedNs;
 
         @Nullable
@@ -55,13 +49,6 @@ final class AppendPipeline {
 
         volatile List<EncodedEntry> encodedEntries = List.of();
         volatile byte @Nullable [] payload;
-
-        /** Requires that the batch is closed, and that each replacement is complete. */
-        List<AppliedEntry> listFinalEntries() {
-            List<AppliedEntry> finalEntries = new ArrayList<>(entries);
-            replacementByIndex.forEach((index, replacement) -> finalEntries.set(index, replacement.join()));
-            return finalEntries;
-        }
     }
 
     AppendPipeline(ReplicaContext context, long term) {
@@ -85,11 +72,6 @@ final class AppendPipeline {
         uncommittedEntryCount++;
     }
 
-    /** Logs {@code replacement}, which must lead to the same state, for the entry just added. Later entries wait for it. */
-    void replaceLastEntry(CompletableFuture<AppliedEntry> replacement) {
-        openBatch.replacementByIndex.put(openBatch.entries.size() - 1, replacement);
-    }
-
     /** Runs {@code action} once every entry added so far is committed, and never if the term ends first. */
     void runAfterCommit(Runnable action) {
         Batch lastBatch = openBatch.entries.isEmpty() ? appendedBatches.peekLast() : openBatch;
@@ -106,9 +88,7 @@ final class AppendPipeline {
             openBatch = new Batch();
             batch.appendedNs = context.getLoop().getMonotonicTimeNs();
             appendedBatches.add(batch);
-            lastHandOff = lastHandOff.runAfterBoth(
-                    CompletableFuture.allOf(batch.replacementByIndex.values().toArray(CompletableFuture<?>[]::new)),
-                    () -> context.environment().encoderExecutor().execute(() -> encodeAndAppend(batch)));
+            context.environment().encoderExecutor().execute(() -> encodeAndAppend(batch));
         }
     }
 
@@ -127,15 +107,14 @@ final class AppendPipeline {
         uncommittedEntryCount -= batch.entries.size();
         uncommittedBytes.addAndGet(-payload.length);
         context.committed()
-                .addOwnEntries(
-                        batch.encodedEntries, batch.listFinalEntries(), payload.length, requireNonNull(batch.summary));
+                .addOwnEntries(batch.encodedEntries, batch.entries, payload.length, requireNonNull(batch.summary));
         batch.commitActions.forEach(Runnable::run);
     }
 
     private void encodeAndAppend(Batch batch) {
         try {
             List<LogEntry> entries =
-                    batch.listFinalEntries().stream().map(AppliedEntry::entry).toList();
+                    batch.entries.stream().map(AppliedEntry::entry).toList();
             context.getTracer().enterPhase(entries, RequestPhase.ENCODING);
             batch.encodedEntries =
                     entries.stream().map(EncodedEntry::encodeEntry).toList();

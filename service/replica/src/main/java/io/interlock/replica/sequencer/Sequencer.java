@@ -11,15 +11,18 @@ import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.Decider;
+import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
 import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.state.log.ConcurrentCheck;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.http.RequestPhase;
 import io.interlock.replica.ServiceException;
@@ -28,22 +31,24 @@ import io.interlock.replica.admission.QueueDelayLimit;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.clock.TermClock;
+import io.interlock.replica.commit.ContextPool;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
 import io.interlock.replica.workers.StateWorkers;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader of one term. It decides each input on the speculative state at once, and releases the result only after
- * the commit of everything that the result depends on.
+ * The leader of one term. It orders and logs each input on the speculative state, and leaves the checks of commands to the
+ * workers. It releases a result only after the commit of everything that the result depends on.
  */
 public final class Sequencer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
@@ -61,9 +66,9 @@ public final class Sequencer {
     private final AppendPipeline pipeline;
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
-    private final HardRequests hardRequests;
-    private final DelegatedCommands delegatedCommands;
-    private final OffloadPolicy offloadPolicy;
+    private final ContextPool contexts;
+    private final CheckScheduler checks;
+    private final AtomicBoolean isPassRequested = new AtomicBoolean();
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
     private BiConsumer<Request, Runnable> requestGate = (request, admission) -> admission.run();
@@ -78,13 +83,10 @@ public final class Sequencer {
         this.clock = clock;
 
         pipeline = new AppendPipeline(context, clock.term());
-        speculative = new SpeculativeState(context, workers.getContexts().takeContext(), clock, pipeline);
+        contexts = workers.getContexts();
+        speculative = new SpeculativeState(context, contexts.takeContext(), clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
-        hardRequests = new HardRequests(
-                context, workers, speculative, this::resumeRequest, this::handleRequest, this::schedulePass);
-        delegatedCommands =
-                new DelegatedCommands(context, workers.getContexts(), pipeline, speculative, this::schedulePass);
-        offloadPolicy = new OffloadPolicy(context.getLoop().getMonotonicTimeNs());
+        checks = new CheckScheduler(context, workers, speculative, new CheckHandler());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
     }
@@ -230,7 +232,7 @@ public final class Sequencer {
         speculative
                 .getRecords()
                 .removeRecords(context.committed().getAppliedSummary().version());
-        if (!queue.isEmpty() || delegatedCommands.hasReturnedRequest()) {
+        if (!queue.isEmpty()) {
             schedulePass();
         }
     }
@@ -241,7 +243,7 @@ public final class Sequencer {
 
     public void close() {
         isClosed = true;
-        hardRequests.close();
+        checks.close();
     }
 
     private void schedulePass() {
@@ -251,7 +253,7 @@ public final class Sequencer {
         }
     }
 
-    /** Every attempt runs here, because telemetry that waits behind many attempts turns stale, and makes them slower. */
+    /** Every decision runs here, so that telemetry never waits behind many of them. */
     private void runPass() {
         isPassScheduled = false;
         if (isClosed) {
@@ -261,37 +263,34 @@ public final class Sequencer {
         long startNs = context.getLoop().getMonotonicTimeNs();
         long durationNs = Math.clamp(telemetryNsSincePass / 2, PASS_DURATION_NS, MAX_PASS_DURATION_NS);
         telemetryNsSincePass = 0;
-        for (int count = 0;
-                count < MAX_REQUESTS_PER_PASS
-                        && canDecideRequest()
-                        && context.getLoop().getMonotonicTimeNs() - startNs < durationNs;
-                count++) {
-            if (hardRequests.hasPendingAttempt()) {
-                hardRequests.makeNextAttempt();
-            } else if (delegatedCommands.hasReturnedRequest()) {
-                handleRequest(delegatedCommands.takeReturnedRequest());
-            } else {
-                QueuedRequest request = Objects.requireNonNull(queue.poll());
-                if (needsDecision(request) && !tryDelegate(request)) {
-                    startDecision(request);
-                }
-            }
+        int count = 0;
+        while (count < MAX_REQUESTS_PER_PASS
+                && context.getLoop().getMonotonicTimeNs() - startNs < durationNs
+                && runNextStep()) {
+            count++;
         }
-        delegatedCommands.sendAssignments();
         pipeline.appendOpenBatch();
         if (context.getLoop().getMonotonicTimeNs() - startNs >= durationNs) {
             // Unlike a queued task, a timer runs only after the loop has read the gateways' sockets again.
             isPassScheduled = true;
             context.getLoop().schedule(0, this::runPass);
-        } else if (canDecideRequest()) {
+        } else if (count == MAX_REQUESTS_PER_PASS) {
             schedulePass();
         }
     }
 
-    private boolean canDecideRequest() {
-        return hardRequests.hasPendingAttempt()
-                || delegatedCommands.hasReturnedRequest()
-                || (!queue.isEmpty() && !pipeline.isFull() && !delegatedCommands.areWorkersFull());
+    /** Returns false if every request must wait for a worker or a commit. */
+    private boolean runNextStep() {
+        if (checks.hasNextStep()) {
+            checks.runNextStep();
+            return true;
+        }
+        QueuedRequest request =
+                queue.isEmpty() || pipeline.isFull() || !checks.hasCapacity() ? null : queue.poll(checks::acceptsUser);
+        if (request != null) {
+            startDecision(request);
+        }
+        return request != null;
     }
 
     /** Shedding only at a user's turn would let the backlog of a user with several requests in each round grow. */
@@ -300,54 +299,38 @@ public final class Sequencer {
         long maxDelayMs = delayLimit.getLimitMs(nowMs);
         for (QueuedRequest request : queue.removeExpiredItems(
                 queued -> nowMs - queued.arrivalLogTimeMs() > maxDelayMs, queue.getSize() - MAX_REQUESTS_PER_PASS)) {
-            if (needsDecision(request)) {
+            if (!answerWithoutDeciding(request)) {
                 shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
             }
         }
     }
 
-    private void handleRequest(QueuedRequest request) {
-        if (needsDecision(request)) {
-            startDecision(request);
-        }
-    }
-
-    /** Delegation costs a permit two hand-offs, so the state thread decides a command itself if none waits behind it. */
-    private boolean tryDelegate(QueuedRequest request) {
-        return !queue.isEmpty()
-                && delegatedCommands.canDelegate(request)
-                && !hardRequests.hasRequestWithKeyOf(request)
-                && delegatedCommands.tryDelegate(request);
-    }
-
     private void startDecision(QueuedRequest request) {
-        long nowMs = speculative.readLogTimeMs();
-        if (offloadPolicy.shouldOffload(
-                        request.submission().request(),
-                        delegatedCommands.isEnabled(),
-                        context.getLoop().getMonotonicTimeNs())
-                && hardRequests.hasSpareCapacity(request.priority())) {
-            context.metrics().offloadedRequests().increment();
-            hardRequests.offloadRequest(request, nowMs);
-        } else if (!decideRequest(request, SearchAttempt.FIRST)) {
-            context.metrics().hardRequests().increment();
-            if (hardRequests.isFull() && !request.priority().isUrgent()) {
-                shedRequest(request, "The request needs a long search, and all workers of the leader are busy");
-            } else {
-                hardRequests.addRequest(request, nowMs);
-            }
+        if (answerWithoutDeciding(request)) {
+            return;
+        }
+        InterlockState state = speculative.getState();
+        RequestedCommand command =
+                RequestedCommand.findCommand(state, request.submission().request());
+        if (command != null && state.getFormatLevel() >= ConcurrentCheck.FORMAT_LEVEL) {
+            checks.addRequest(request, command.device());
+        } else if (command != null || needsIndexes(request.submission().request())) {
+            decideExclusively(request);
+        } else {
+            decideRequest(request, decider -> decider.decideRequest(request.submission()));
         }
     }
 
-    /** Returns false after it has answered {@code request}, or has deferred it behind the request that it repeats. */
-    private boolean needsDecision(QueuedRequest request) {
-        return !delegatedCommands.deferRepetition(request)
-                && !answerWithoutDeciding(request)
-                && !hardRequests.deferRepetition(request);
+    private static boolean needsIndexes(Request request) {
+        return request instanceof Request.AddTag addition && addition.kind() != TagKind.DO_NOT_OPERATE;
     }
 
-    private boolean resumeRequest(QueuedRequest request, SearchAttempt attempt) {
-        return answerWithoutDeciding(request) || decideRequest(request, attempt);
+    /** Borrows a worker's context, because the indexes of the state thread's own would first have to catch up. */
+    private void decideExclusively(QueuedRequest request) {
+        decideRequest(
+                request,
+                decider -> contexts.runOn(
+                        speculative.getVersion(), state -> decider.decideRequest(request.submission(), state)));
     }
 
     /** Returns whether the key of {@code request} is already used, its token is invalid, or its deadline has passed. */
@@ -373,7 +356,7 @@ public final class Sequencer {
     }
 
     private void recordDecisionDuration(long startNs, long endNs) {
-        offloadPolicy.recordAttempt(startNs, endNs);
+
         Duration duration = Duration.ofNanos(endNs - startNs);
         context.metrics().decisionDuration().record(duration);
         if (duration.toMillis() > SLOW_DECISION_MS) {
@@ -384,8 +367,8 @@ public final class Sequencer {
         }
     }
 
-    /** Returns false if {@code request} has no answer, because it needs more work than {@code attempt} allows. */
-    private boolean decideRequest(QueuedRequest request, SearchAttempt attempt) {
+    /** Returns false if {@code request} has no answer, because {@code decision} has returned null. */
+    private boolean decideRequest(QueuedRequest request, Function<Decider, @Nullable Receipt> decision) {
         long startNs = context.getLoop().getMonotonicTimeNs();
         context.getTracer().enterPhase(request.submission(), RequestPhase.DECIDING);
         Decider decider = speculative.advanceTime();
@@ -394,12 +377,12 @@ public final class Sequencer {
             return true;
         }
         try {
-            Receipt receipt = decider.tryRequest(request.submission(), attempt);
+            Receipt receipt = decision.apply(decider);
             if (receipt == null) {
                 return false;
             }
             context.getTracer().enterPhase(request.submission(), RequestPhase.BATCHING);
-            delegatedCommands.countRefusal(receipt);
+
             replyAfterCommit(request, receipt.reply());
         } catch (RejectedException e) {
             if (e.getRejection().kind() == Rejection.Kind.CONFLICT && ReceiptKey.of(request.submission()) != null) {
@@ -409,9 +392,7 @@ public final class Sequencer {
             rejectRequest(request, e.getRejection());
         } catch (RuntimeException e) {
             speculative.recoverFromError(e);
-            request.callback()
-                    .accept(new OperationResult.Failed(
-                            ServiceException.Kind.UNAVAILABLE, "The leader failed to decide the request; see its log"));
+            failRequest(request);
         } finally {
             recordDecisionDuration(startNs, context.getLoop().getMonotonicTimeNs());
         }
@@ -454,5 +435,49 @@ public final class Sequencer {
     private void shedRequest(QueuedRequest request, String message) {
         context.metrics().shedRequests().increment();
         request.callback().accept(new OperationResult.Failed(ServiceException.Kind.OVERLOADED, message));
+    }
+
+    private static void failRequest(QueuedRequest request) {
+        request.callback()
+                .accept(new OperationResult.Failed(
+                        ServiceException.Kind.UNAVAILABLE, "The leader failed to decide the request; see its log"));
+    }
+
+    private final class CheckHandler implements CheckScheduler.Handler {
+        @Override
+        public boolean answerWithoutCheck(QueuedRequest request) {
+            return answerWithoutDeciding(request);
+        }
+
+        @Override
+        public boolean logCheckedRequest(QueuedRequest request, CheckedRequest checked) {
+            return decideRequest(request, decider -> decider.decideCheckedRequest(checked));
+        }
+
+        @Override
+        public void decideExclusively(QueuedRequest request) {
+            context.metrics().exclusiveChecks().increment();
+            Sequencer.this.decideExclusively(request);
+        }
+
+        @Override
+        public void shedRequest(QueuedRequest request, String message) {
+            Sequencer.this.shedRequest(request, message);
+        }
+
+        @Override
+        public void failRequest(QueuedRequest request) {
+            Sequencer.failRequest(request);
+        }
+
+        @Override
+        public void requestPass() {
+            if (!isPassRequested.getAndSet(true)) {
+                context.getLoop().execute(() -> {
+                    isPassRequested.set(false);
+                    schedulePass();
+                });
+            }
+        }
     }
 }

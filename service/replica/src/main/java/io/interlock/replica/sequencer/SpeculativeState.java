@@ -1,7 +1,5 @@
 package io.interlock.replica.sequencer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.decider.Decider;
 import io.interlock.core.state.AppliedEntry;
@@ -13,7 +11,6 @@ import io.interlock.replica.archiving.RecordOverlay;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.commit.StateSummary;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +24,7 @@ final class SpeculativeState {
     private final RecordOverlay uncommittedRecords;
 
     private volatile StateVersion version;
-    private @Nullable AppliedEntry lastEntry;
+
     private InterlockState state;
     private Decider decider;
 
@@ -47,12 +44,6 @@ final class SpeculativeState {
     /** Returns the version after the last decided entry. Thread-safe. */
     StateVersion getVersion() {
         return version;
-    }
-
-    /** Logs a tick, and returns it. */
-    AppliedEntry appendTick() {
-        advanceTime().decideReport(new EntryContent.Tick());
-        return requireNonNull(lastEntry);
     }
 
     InterlockState getState() {
@@ -98,6 +89,15 @@ final class SpeculativeState {
         return decider;
     }
 
+    /** Returns the current log time, at which no timer of the current version is due. */
+    long fireDueTimers() {
+        long logTimeMs = readLogTimeMs();
+        if (state.isTimerDue(logTimeMs)) {
+            advanceTime();
+        }
+        return logTimeMs;
+    }
+
     /**
      * Returns to the last published version after an unexpected exception, which may have left the state and its indexes
      * half changed. Halting instead would let one request stop every replica in turn, because it is forwarded again to each
@@ -116,7 +116,7 @@ final class SpeculativeState {
 
     private void addEntry(AppliedEntry applied) {
         pipeline.addEntry(applied, StateSummary.of(state));
-        lastEntry = applied;
+
         version = applied.successor();
         uncommittedRecords.addRecords(state.getVersion(), applied.effects());
     }

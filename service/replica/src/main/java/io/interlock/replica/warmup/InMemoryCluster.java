@@ -105,7 +105,6 @@ public final class InMemoryCluster implements AutoCloseable {
                         loop,
                         loop,
                         List.of(loop),
-                        List.of(),
                         network,
                         createLog(id, network),
                         new Archive(new MemoryStore()),

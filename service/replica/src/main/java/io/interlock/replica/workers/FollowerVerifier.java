@@ -1,10 +1,9 @@
 package io.interlock.replica.workers;
 
-import io.interlock.core.api.Decision;
 import io.interlock.core.decider.DecisionVerifier;
+import io.interlock.core.decider.LoggedDecision;
+import io.interlock.core.decider.concurrent.RecentEntries;
 import io.interlock.core.state.AppliedEntry;
-import io.interlock.core.state.StateVersion;
-import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;
 import java.util.ArrayDeque;
@@ -29,12 +28,11 @@ public final class FollowerVerifier {
     private final StateWorkers workers;
     private final ReplicaMetrics metrics;
     private final BooleanSupplier hasRecentState;
-    private final ArrayDeque<PendingDecision> pendingDecisions = new ArrayDeque<>();
+    private final ArrayDeque<LoggedDecision> pendingDecisions = new ArrayDeque<>();
+    private final RecentEntries recentEntries = new RecentEntries();
     private long ownTerm = -1;
     private int activeWorkerCount;
     private boolean isKeepingUp;
-
-    private record PendingDecision(StateVersion predecessor, LogEntry entry, Decision decision) {}
 
     /** {@code hasRecentState} is false while the replica catches up, for which it needs all its cores. */
     public FollowerVerifier(StateWorkers workers, ReplicaMetrics metrics, BooleanSupplier hasRecentState) {
@@ -53,14 +51,16 @@ public final class FollowerVerifier {
                 ? pendingDecisions.size() < MAX_PENDING_DECISIONS
                 : pendingDecisions.size() < MAX_PENDING_DECISIONS / 2 && hasRecentState.getAsBoolean();
         LogEntry entry = applied.entry();
-        if (entry.term() != ownTerm
-                && entry.content() instanceof EntryContent.Answer answer
-                && answer.receipt().reply() instanceof Decision decision) {
-            if (isKeepingUp) {
-                pendingDecisions.add(new PendingDecision(applied.predecessor(), entry, decision));
-            } else {
-                metrics.unverifiedDecisions().increment();
-            }
+        if (entry.term() == ownTerm) {
+            recentEntries.clearEntries();
+            return;
+        }
+        LoggedDecision logged = LoggedDecision.findDecision(applied.predecessor(), entry, recentEntries);
+        recentEntries.addEntry(entry, applied.effects(), applied.predecessor());
+        if (logged != null && isKeepingUp) {
+            pendingDecisions.add(logged);
+        } else if (logged != null) {
+            metrics.unverifiedDecisions().increment();
         }
     }
 
@@ -74,12 +74,12 @@ public final class FollowerVerifier {
     }
 
     private void verifyPendingDecisions() {
-        for (PendingDecision pending = takeDecision(); pending != null; pending = takeDecision()) {
+        for (LoggedDecision pending = takeDecision(); pending != null; pending = takeDecision()) {
             verifyDecision(pending);
         }
     }
 
-    private synchronized @Nullable PendingDecision takeDecision() {
+    private synchronized @Nullable LoggedDecision takeDecision() {
         // A new leader's requests do not wait for the decisions of its predecessor.
         if (workers.hasUrgentTask()) {
             metrics.unverifiedDecisions().increment(pendingDecisions.size());
@@ -89,14 +89,14 @@ public final class FollowerVerifier {
         return pendingDecisions.poll();
     }
 
-    private void verifyDecision(PendingDecision pending) {
+    private void verifyDecision(LoggedDecision pending) {
         String decisionId = pending.decision().decisionId();
         try {
             boolean isVerified = workers.getContexts().runOn(pending.predecessor(), state -> {
-                if (!DecisionVerifier.canReplayDecision(state, pending.decision())) {
+                if (!DecisionVerifier.canReplayDecision(state, pending)) {
                     return false;
                 }
-                String mismatch = DecisionVerifier.findMismatch(state, pending.entry());
+                String mismatch = DecisionVerifier.findMismatch(state, pending);
                 if (mismatch != null) {
                     metrics.verificationMismatches().increment();
                     LOGGER.error("Decision {} differs from this replica's result: {}", decisionId, mismatch);

@@ -63,8 +63,10 @@ class ContextPoolTest {
         InterlockState second = pool.runOn(initial, outer -> getNextContext());
 
         assertThat(second).isNotSameAs(first);
-        assertThat(pool.takeContext()).isSameAs(first);
-        assertThat(getNextContext()).isNotSameAs(first);
+        assertThat(pool.takeContext()).isSameAs(second);
+        assertThat(pool.<InterlockState>runOn(initial, outer -> getNextContext()))
+                .isNotSameAs(first)
+                .isNotSameAs(second);
     }
 
     @Test

@@ -77,7 +77,7 @@ public final class SimulatedReplica {
         return process;
     }
 
-    /** Returns the one thread of all workers, which verify decisions, search for hard requests and refuse commands. */
+    /** Returns the one thread of all workers, which check commands and verify decisions. */
     public PausableExecutor getWorker() {
         return worker;
     }
@@ -151,8 +151,7 @@ public final class SimulatedReplica {
                 process,
                 diskExecutor,
                 diskExecutor,
-                List.of(worker, worker),
-                List.of(worker, worker),
+                List.of(worker, worker, worker),
                 network,
                 new ObservedLog(process, log, observers),
                 archive,

@@ -71,10 +71,10 @@ public final class ReplicaProcess implements AutoCloseable {
     private static final int BACKGROUND_THREAD_COUNT = 6;
 
     /** Each worker adds an evaluation context, whose permit index must follow every change. */
-    private static final int MAX_WORKER_COUNT = 6;
+    private static final int MAX_WORKER_COUNT = 8;
 
-    private static final int CORES_PER_REFUSAL_THREAD = 4;
-    private static final int MAX_REFUSAL_THREAD_COUNT = 5;
+    /** One worker is reserved for short checks. */
+    private static final int MIN_WORKER_COUNT = 2;
 
     private static final Executor START_UP_EXECUTOR =
             task -> Thread.ofPlatform().name("start-up").daemon().start(task);
@@ -210,9 +210,9 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
         Executor queryExecutor = createExecutor("query", QueryClass.countWorkers());
         int coreCount = Runtime.getRuntime().availableProcessors();
-        List<Executor> workerThreads = createThreads("worker", Math.clamp(coreCount * 2 / 3, 1, MAX_WORKER_COUNT));
-        List<Executor> refusalThreads =
-                createThreads("refusal", Math.min(coreCount / CORES_PER_REFUSAL_THREAD, MAX_REFUSAL_THREAD_COUNT));
+        List<Executor> workerThreads =
+                createThreads("worker", Math.clamp(coreCount * 3 / 4, MIN_WORKER_COUNT, MAX_WORKER_COUNT));
+
         Executor committedExecutor = createExecutor("committed", 1);
         EventLoop gatewayLoop = addResource(new NettyEventLoop("gateway-io"));
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
@@ -246,7 +246,6 @@ public final class ReplicaProcess implements AutoCloseable {
                 backgroundExecutor,
                 queryExecutor,
                 workerThreads,
-                refusalThreads,
                 network,
                 log,
                 archive,

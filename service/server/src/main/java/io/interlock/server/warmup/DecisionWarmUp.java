@@ -1,7 +1,5 @@
 package io.interlock.server.warmup;
 
-import static java.util.Objects.requireNonNull;
-
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Outcome;
@@ -19,13 +17,14 @@ import io.interlock.core.api.User;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.decider.Decider;
 import io.interlock.core.decider.DecisionVerifier;
-import io.interlock.core.decider.StateQueries;
 import io.interlock.core.decider.check.ArchiveLookup;
+import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.ConcurrentChecker;
+import io.interlock.core.decider.concurrent.PendingCommands;
+import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.prover.search.SearchAttempt;
-import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
@@ -66,7 +65,7 @@ final class DecisionWarmUp {
     private static final int COMMANDS_PER_SENSOR_UPDATE = 100;
     private static final int COMMANDS_PER_SYNCHRONIZATION = 4;
     private static final int PERMITS_PER_CANCELLATION = 4;
-    private static final int REQUESTS_PER_HINTED_ATTEMPT = 16;
+
     private static final int ENTRIES_PER_VERIFICATION = 8;
 
     private final RandomGenerator random = new SplittableRandom(1);
@@ -80,10 +79,13 @@ final class DecisionWarmUp {
     private final GridModel model;
     private final WarmUpField field;
     private final int[] devices;
+    private final PendingCommands pendingCommands;
+    private long lastSequence;
 
     DecisionWarmUp(EncodedModel encodedModel, ModelCache models) {
         leader = new InterlockState(models);
         follower = new InterlockState(models);
+        pendingCommands = new PendingCommands(follower::publishVersion);
         decider = new Decider(new StateWriter(leader), WarmUpField.TERM, ArchiveLookup.EMPTY, this::replicateEntry);
         decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         User user = new User(USER, List.of(Role.OPERATOR), true, List.of(), false);
@@ -172,13 +174,7 @@ final class DecisionWarmUp {
     private @Nullable Resource decideRequest(Request request) {
         Submission submission = new Submission(USER, request);
         try {
-            Receipt receipt =
-                    drawOneIn(REQUESTS_PER_HINTED_ATTEMPT) ? null : decider.tryRequest(submission, SearchAttempt.FIRST);
-            if (receipt == null) {
-                SearchHints hints = new SearchHints();
-                StateQueries.searchHints(follower, submission, ArchiveLookup.EMPTY, hints);
-                receipt = requireNonNull(decider.tryRequest(submission, SearchAttempt.withHints(hints, true)));
-            }
+            Receipt receipt = checkRequest(submission);
             if (receipt.reply() instanceof Decision decision) {
                 countByOutcome.merge(decision.outcome(), 1, Integer::sum);
                 Json.write(decision);
@@ -187,6 +183,21 @@ final class DecisionWarmUp {
         } catch (RejectedException e) {
             return null;
         }
+    }
+
+    /** The previous command stays pending, as it would in a concurrent check. */
+    private Receipt checkRequest(Submission submission) {
+        if (RequestedCommand.findCommand(follower, submission.request()) != null
+                && ConcurrentChecker.checkRequest(follower, submission, 0, pendingCommands)
+                        instanceof CheckedRequest checked) {
+            pendingCommands.removeCommand(lastSequence);
+            lastSequence = checked.getCheck().sequence();
+            Receipt receipt = decider.decideCheckedRequest(checked);
+            if (receipt != null) {
+                return receipt;
+            }
+        }
+        return decider.decideRequest(submission);
     }
 
     private void replicateEntry(AppliedEntry applied) {
@@ -199,6 +210,7 @@ final class DecisionWarmUp {
                 throw new IllegalStateException(mismatch);
             }
         }
+
         follower.moveToVersion(applied.successor());
     }
 

@@ -98,9 +98,16 @@ final class ClientHistory {
             latestTimesNs[index] = latestNs;
         }
         List<TimedDecision> timed = new ArrayList<>();
-        long earliestNs = Long.MIN_VALUE;
+        TreeMap<Long, Long> lastSendTimesNs = new TreeMap<>(Map.of(Long.MIN_VALUE, Long.MIN_VALUE));
         for (RecordedDecision decision : requested) {
-            earliestNs = Math.max(earliestNs, requireNonNull(firstSendTimesNs.get(decision.requestKey())));
+            long sendNs = requireNonNull(firstSendTimesNs.get(decision.requestKey()));
+            long earliestNs = Math.max(
+                    sendNs,
+                    requireNonNull(lastSendTimesNs.lowerEntry(decision.checkVersion()))
+                            .getValue());
+            lastSendTimesNs.put(
+                    decision.version(),
+                    Math.max(sendNs, requireNonNull(lastSendTimesNs.lastEntry()).getValue()));
             timed.add(new TimedDecision(decision, earliestNs, latestTimesNs[timed.size()]));
         }
         return timed;

@@ -120,7 +120,7 @@ record ExecutionCheck(RunHistory run, Report report) {
                 .filter(tripNs -> tripNs >= dispatch.earliestNs()
                         || run.movements()
                                         .getRecordedPosition(
-                                                point, dispatch.decision().version())
+                                                point, dispatch.decision().checkVersion())
                                 != run.field().getTrueValue(point, timeNs))
                 .filter(tripNs -> !isAnticipatedReclose(point, dispatch, tripNs))
                 .isPresent();
@@ -130,7 +130,7 @@ record ExecutionCheck(RunHistory run, Report report) {
     private boolean isAnticipatedReclose(Grid.Point point, TimedDecision dispatch, long timeNs) {
         return run.field().getTrueValue(point, timeNs) == Value.ON
                 && run.movements()
-                                .getRecordedPosition(point, dispatch.decision().version())
+                                .getRecordedPosition(point, dispatch.decision().checkVersion())
                         == Value.OFF
                 && run.field()
                         .findLastTripTimeNs(point, timeNs - 1)

@@ -2,8 +2,8 @@ package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.recording.RecordedExchange;
 import io.interlock.faultharness.recording.RecordedObservation;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Checks that the answers are those of one durable log, in which each request has one decision. */
@@ -49,16 +49,21 @@ record LogCheck(ClientHistory clients, Report report) {
     }
 
     private void checkOrder() {
-        Set<Long> versions = new HashSet<>();
+        TreeMap<Long, TimedDecision> decisionsByVersion = new TreeMap<>();
         for (TimedDecision timed : clients.getTimedDecisions()) {
-            boolean isUnique = versions.add(timed.decision().version());
+            boolean isUnique = decisionsByVersion.putIfAbsent(timed.decision().version(), timed) == null;
+            // No decision from this one on was logged at the time of the check.
+            Map.Entry<Long, TimedDecision> firstUnseen =
+                    decisionsByVersion.ceilingEntry(timed.decision().checkVersion());
             report.addCase(
                     Promise.ONE_VERSION_ORDER,
-                    isUnique && timed.earliestNs() <= timed.latestNs(),
+                    isUnique
+                            && firstUnseen != null
+                            && timed.earliestNs() <= firstUnseen.getValue().latestNs(),
                     () -> timed.decision()
                             + (isUnique
                                     ? " has a version that contradicts the order of requests and replies"
-                                    : " shares its version with another decision"));
+                                    : " shares its log entry with another decision"));
         }
     }
 

@@ -10,6 +10,8 @@ import java.util.function.Predicate;
 /**
  * A decision, from a reply or from an export.
  *
+ * @param version the network version before its log entry, which orders the decisions
+ * @param checkVersion the network version that it names, on which its rules were checked
  * @param permitId the permit that it issued or that a dispatch named, or empty
  * @param overrideId the override that its permit consumed, or empty
  * @param uncertainReasonCodes the codes of the reasons that say they depend on an unknown reading
@@ -19,6 +21,7 @@ import java.util.function.Predicate;
 record RecordedDecision(
         String id,
         long version,
+        long checkVersion,
         String requestKey,
         String outcome,
         Grid.Point device,
@@ -35,8 +38,10 @@ record RecordedDecision(
     private static final Set<String> BLOCKING_CODES = Set.of("PERMIT_CONFLICT", "DEVICE_RESERVED");
 
     static RecordedDecision parseJson(JsonNode json, Grid grid) {
+        String id = json.path("decisionId").asText();
         return new RecordedDecision(
-                json.path("decisionId").asText(),
+                id,
+                Long.parseLong(id.replaceFirst(".*\\D", "")) - 1,
                 json.path("networkVersion").asLong(),
                 formatRequestKey(
                         json.path("user").asText(), json.path("requestId").asText()),

@@ -216,7 +216,7 @@ final class ScriptedRecord {
         version++;
         return JsonFiles.createObject()
                 .put("decisionId", "d" + version)
-                .put("networkVersion", version)
+                .put("networkVersion", version - 1)
                 .put("user", "operator1")
                 .put("requestId", "request" + version)
                 .put("outcome", outcome)

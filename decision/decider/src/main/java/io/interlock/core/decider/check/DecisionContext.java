@@ -11,18 +11,22 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The inputs of one decision, and the checks that all kinds of request share. No timer is due at {@code logTimeMs}. */
+/**
+ * The inputs of one decision, and the checks that all kinds of request share. No timer is due at {@code logTimeMs}. The
+ * {@code searchResults} determine the version that a decision names.
+ */
 public record DecisionContext(
         InterlockState state,
         ArchiveLookup archive,
         long logTimeMs,
         long wallTimeMs,
-        @Nullable EncodedProof loggedProof) {
+        @Nullable EncodedProof loggedProof,
+        SearchResults searchResults) {
     public static final int MAX_NAME_LENGTH = 256;
     public static final int MAX_TEXT_LENGTH = 2_000;
 
     public DecisionContext(InterlockState state, ArchiveLookup archive, long logTimeMs, long wallTimeMs) {
-        this(state, archive, logTimeMs, wallTimeMs, null);
+        this(state, archive, logTimeMs, wallTimeMs, null, new SearchResults(state.getVersion(), logTimeMs));
     }
 
     public static void validateText(String field, String value, int maxLength) {
@@ -89,7 +93,8 @@ public record DecisionContext(
     }
 
     public SafetyChecker createChecker() {
-        return new SafetyChecker(state, state.getTopology(), /* checksReleases= */ true, logTimeMs, loggedProof);
+        return new SafetyChecker(
+                state, state.getTopology(), /* checksReleases= */ true, logTimeMs, loggedProof, searchResults);
     }
 
     /** Returns the current value of an outstanding or ended permit. */

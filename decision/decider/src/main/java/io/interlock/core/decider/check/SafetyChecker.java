@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Certainty;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitBasis;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RejectedException;
@@ -37,9 +38,11 @@ import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link CommandEvaluator} to the tables of the state: ages, tags, section versions and permits. */
@@ -55,19 +58,23 @@ public final class SafetyChecker {
     private final CommandEvaluator evaluator;
     private final @Nullable EncodedProof loggedProof;
     private final @Nullable ReleaseCheck releaseCheck;
+    private final @Nullable SearchResults searchResults;
 
     /**
      * Creates a checker with the rule modes and tags of {@code state}.
      *
      * @param checksReleases false for a plan, which no override lets pass a withdrawal, and which therefore checks releases itself
      * @param loggedProof unless null, it replaces the search for the proofs of a command's own rules
+     * @param searchResults unless null, it records or replaces the work of the evaluator, and {@code topology} must not change
      */
     public SafetyChecker(
             InterlockState state,
             TopologyState topology,
             boolean checksReleases,
             long logTimeMs,
-            @Nullable EncodedProof loggedProof) {
+            @Nullable EncodedProof loggedProof,
+            @Nullable SearchResults searchResults) {
+        this.searchResults = searchResults;
         this.loggedProof = loggedProof;
         supervision = state.getSupervision();
         tables = state.getTables();
@@ -91,6 +98,11 @@ public final class SafetyChecker {
             throw RejectedException.createInvalid(
                     "device '" + deviceId + "' is a voltage sensor and cannot be switched");
         }
+        return createCommand(model, device, action, synchronize);
+    }
+
+    /** Ignores {@code synchronize} where {@code device} does not support it. */
+    public static Command createCommand(GridModel model, int device, Action action, boolean synchronize) {
         return new Command(
                 device,
                 action,
@@ -103,10 +115,11 @@ public final class SafetyChecker {
 
     public Verdict checkCommand(Command command, List<Reason> overriddenReasons) {
         for (OutstandingCommand reservation : tables.grid().getTopology().getOutstanding(command.device())) {
-            TrackedPermit tracked = getPermit(reservation.permitId());
+            TrackedPermit tracked = tables.permits().findPermit(reservation.permitId());
             // A permit that can no longer be dispatched must not delay an opening.
             if (isOpening(command)
                     && !reservation.isDispatched()
+                    && tracked != null
                     && !tracked.isAtOldestLevel()
                     && findChangedSection(tracked.record()) != IdIndex.ABSENT) {
                 return completeVerdict(
@@ -153,24 +166,50 @@ public final class SafetyChecker {
         int section = findChangedSection(record.affectedSections(), issueVersion);
         return section != IdIndex.ABSENT
                 ? section
-                : findChangedSection(
-                        evaluator.findAffectedSections(tables.permits().getCommand(record.permit())), issueVersion);
+                : findChangedSection(findAffectedSections(tables.permits().getCommand(record.permit())), issueVersion);
     }
 
     private int findChangedSection(SectionSet sections, long version) {
         return sections.findFirst(section -> tables.grid().getSectionVersion(section) > version);
     }
 
+    public SectionSet findAffectedSections(Command command) {
+        return getResult(SectionSet.class, command, () -> evaluator.findAffectedSections(command));
+    }
+
+    /** {@code waiver} is null unless {@code approval} depends on an override. */
+    public PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
+        return getResult(
+                PermitBasis.class,
+                Arrays.asList(approval.authorization(), waiver),
+                () -> evaluator.explainApproval(approval, waiver));
+    }
+
     public EncodedProof encodeProof(Verdict.Approval approval) {
-        return new EncodedProof(ProofCodec.encodeProofs(
-                model,
-                SwitchMovement.of(model, approval.authorization().getRequest().command()),
-                approval.proofs()));
+        Command command = approval.authorization().getRequest().command();
+        return getResult(
+                EncodedProof.class,
+                approval.authorization(),
+                () -> new EncodedProof(
+                        ProofCodec.encodeProofs(model, SwitchMovement.of(model, command), approval.proofs())));
+    }
+
+    private <T> T getResult(Class<T> type, Object input, Supplier<T> search) {
+        return searchResults == null ? search.get() : searchResults.getResult(type, input, search);
     }
 
     private Verdict evaluateCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
         CommandRequest request =
                 new CommandRequest(command, permitId, OverrideScope.collectWaivers(model, overriddenReasons), modes);
+        boolean isTagged = tables.grid().getTopology().isTagged(command.device());
+        return getResult(
+                Verdict.class,
+                List.of(request, overriddenReasons, isTagged),
+                () -> evaluateRequest(request, overriddenReasons));
+    }
+
+    private Verdict evaluateRequest(CommandRequest request, List<Reason> overriddenReasons) {
+        Command command = request.command();
         Verdict verdict = (loggedProof == null
                         ? evaluator
                         : evaluator.withLoggedProofs(
@@ -215,8 +254,9 @@ public final class SafetyChecker {
         verdict.reasons().forEach(reason -> reasons.add(addRemainingWait(command, reason)));
         List<Preemption> preemptions = new ArrayList<>(ownDevicePreemptions);
         for (Preemption preemption : verdict.preemptions()) {
-            TrackedPermit tracked = getPermit(preemption.permitId());
-            if (tracked.isAtOldestLevel()) {
+            // A pending command has no permit yet.
+            TrackedPermit tracked = tables.permits().findPermit(preemption.permitId());
+            if (tracked != null && tracked.isAtOldestLevel()) {
                 reasons.add(explainUnpreemptiblePermit(command, tracked.getPermit(), preemption.code()));
                 break;
             }
@@ -271,10 +311,6 @@ public final class SafetyChecker {
 
     private boolean isOpening(Command command) {
         return !command.isClose() && model.getSwitchKind(command.device()).isLoadBreaking();
-    }
-
-    private TrackedPermit getPermit(String permitId) {
-        return requireNonNull(tables.permits().findPermit(permitId));
     }
 
     public Reason createReason(ReasonCode code, Command command, String cause) {

@@ -120,8 +120,7 @@ public final class CommandDecider {
         Permit permit = issuePermit(authorization, user, override, request.orderId());
         PermitRecord record = request.dispatch()
                 ? dispatchPermit(authorization, permit)
-                : new PermitRecord(
-                        permit, checker.getEvaluator().findAffectedSections(command), overriddenReasons, null);
+                : new PermitRecord(permit, checker.findAffectedSections(command), overriddenReasons, null);
         return createAnswer(user, request, command, reasons, record);
     }
 
@@ -139,7 +138,7 @@ public final class CommandDecider {
                 command.action(),
                 command.synchronize(),
                 override == null ? null : override.id(),
-                state.getVersion(),
+                context.searchResults().getNetworkVersion(),
                 context.wallTimeMs(),
                 context.logTimeMs() + Permit.LIFETIME_MS,
                 "",
@@ -304,14 +303,16 @@ public final class CommandDecider {
 
     /**
      * Fixes the deadline on the station's clock by extrapolating from the newest watermark, however old. A silent or
-     * lagging station therefore still accepts an emergency opening that reaches it in time.
+     * lagging station therefore still accepts an emergency opening that reaches it in time. The window starts at the check.
      */
     private PermitRecord dispatchPermit(Authorization authorization, Permit permit) {
         Command command = authorization.getRequest().command();
         StationStream stream = getStream(command);
         long deadlineBoundMs = stream.getDeadlineErrorMs(context.logTimeMs()) + OperatingTimes.DELIVERY_WINDOW_MS;
+        long checkAgeMs = context.logTimeMs() - context.searchResults().getLogTimeMs();
         long deadlineMs = requireNonNull(stream.watermark()).stationClockMs()
                 + stream.getAgeMs(context.logTimeMs())
+                - checkAgeMs
                 + OperatingTimes.DELIVERY_WINDOW_MS;
         FieldCommand fieldCommand = new FieldCommand(
                 permit.id(),
@@ -391,7 +392,7 @@ public final class CommandDecider {
         Decision decision = new Decision(
                 context.createId(IdType.DECISION),
                 outcome,
-                state.getVersion(),
+                context.searchResults().getNetworkVersion(),
                 permit,
                 List.copyOf(reasons),
                 List.copyOf(notes),
@@ -408,7 +409,7 @@ public final class CommandDecider {
                         ? List.of()
                         : preemptedPermits.stream().map(Permit::id).toList(),
                 SafetyChecker.EVALUATOR_VERSION,
-                approval == null ? null : checker.getEvaluator().explainApproval(approval, findWaiver(permit)));
+                approval == null ? null : checker.explainApproval(approval, findWaiver(permit)));
         return new EntryContent.Answer(
                 new Receipt(new Submission(user.name(), request), decision),
                 record,

@@ -84,14 +84,6 @@ public final class Support {
         }
     }
 
-    /** Returns the support that requires each key that {@code recorder} has seen, discarded or not, to keep its status in {@code facts}. */
-    public static Support ofExactReads(Recorder recorder, Facts facts) {
-        for (int index = 0; index < recorder.readCount; index++) {
-            recorder.requirements[index] &= 1 << facts.getStatus(recorder.keys[index]);
-        }
-        return new Support(recorder);
-    }
-
     /** Adds to {@code blocks} those of the keys that it lacks. */
     public void addBlocksTo(IntList blocks) {
         int previous = -1;

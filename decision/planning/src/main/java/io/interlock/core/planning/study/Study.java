@@ -42,7 +42,7 @@ public final class Study {
     public Study(InterlockState state, TopologyState topology) {
         this.topology = topology;
         this.state = state;
-        checker = new SafetyChecker(state, topology, /* checksReleases= */ false, state.getLogTimeMs(), null);
+        checker = new SafetyChecker(state, topology, /* checksReleases= */ false, state.getLogTimeMs(), null, null);
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);
         voltages = new VoltageFollower(graph, undoLog);
@@ -68,7 +68,7 @@ public final class Study {
 
     /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. */
     public List<Reason> checkCommandWithReleases(Command command) {
-        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null)
+        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null, null)
                 .checkCommand(command)
                 .reasons();
     }

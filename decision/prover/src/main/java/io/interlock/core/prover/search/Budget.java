@@ -62,7 +62,7 @@ final class Budget {
     /** Returns the steps that are left, or throws {@link ExhaustedException}. */
     long requireSteps() {
         long remainingSteps = stepLimit - getUsedSteps();
-        if (remainingSteps <= 0) {
+        if (remainingSteps <= 0 || workspace.isInterrupted()) {
             throw new ExhaustedException();
         }
         return remainingSteps;

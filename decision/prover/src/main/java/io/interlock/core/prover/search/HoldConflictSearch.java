@@ -75,8 +75,7 @@ final class HoldConflictSearch {
         }
         Formula violation = Rules.getRule(claim.rule()).defineEndangerment(permitted, RuleScope.of(model));
         Bounds opened = new Bounds(new WorldSet(claim.facts().withStatus(command.device(), 0)), workspace);
-        Solution solution =
-                workspace.getSolver().solveFormula(violation, opened, new Budget(workspace, VIOLATION_SEARCH_STEPS));
+        Solution solution = workspace.solveFormula(violation, opened, new Budget(workspace, VIOLATION_SEARCH_STEPS));
         return solution instanceof Solution.Witness witness ? extendWitness(witness) : null;
     }
 
@@ -146,12 +145,8 @@ final class HoldConflictSearch {
     private @Nullable Solution splitOnAtom(Atom atom) {
         List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(atom)));
         for (boolean isPositive : new boolean[] {false, true}) {
-            Solution solution = workspace
-                    .getSolver()
-                    .solveFormula(
-                            new Junction(true, List.of(claim.formula(), new Literal(atom, isPositive))),
-                            bounds,
-                            budget);
+            Solution solution = workspace.solveFormula(
+                    new Junction(true, List.of(claim.formula(), new Literal(atom, isPositive))), bounds, budget);
             if (!(solution instanceof Solution.Proof proof)) {
                 return solution instanceof Solution.Witness ? solution : null;
             }

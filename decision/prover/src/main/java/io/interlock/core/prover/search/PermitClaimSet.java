@@ -15,7 +15,7 @@ final class PermitClaimSet {
 
     private record Entry(OutstandingCommand permit, int formulaHash) {
         static Entry of(Claim claim) {
-            return new Entry(requireNonNull(claim.permit()), SearchHints.Key.hashFormula(claim.formula()));
+            return new Entry(requireNonNull(claim.permit()), FormulaHash.hashFormula(claim.formula()));
         }
 
         int computeIndex() {

@@ -2,8 +2,6 @@ package io.interlock.core.prover.search;
 
 import static java.util.Objects.requireNonNull;
 
-import io.interlock.core.api.ReasonCode;
-import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
@@ -20,15 +18,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest proofs for recent commands. Most still hold for the dispatch, for a repeated request, and on the state thread
- * after a worker has found them. The kernel checks each one, or what an earlier check of it read, so a wrong or outdated entry only costs time. All threads
- * share one cache. Direct-mapped, and so bounded. Thread-safe.
+ * The latest proofs for recent commands. Most still hold for the dispatch and for a repeated check. The kernel checks each one,
+ * so a wrong or outdated entry only costs time. All threads share one cache. Direct-mapped, and so bounded. Thread-safe.
  */
 public final class ProofCache {
     private static final int ENTRY_COUNT = 4_096;
@@ -52,14 +47,11 @@ public final class ProofCache {
     /** The latest conflict that refused a command, and its world. */
     private record Refusal(long key, IntList activePoints) {}
 
-    /** An authorization, and the proofs that its kernel checked for the command's own rules. */
-    private record CheckedProofs(Authorization authorization, Map<ReasonCode, List<Step>> proofs) {}
-
     private static final class Entry {
         final Command command;
         private final Long2ObjectOpenHashMap<CachedProof> proofs = new Long2ObjectOpenHashMap<>(6);
         private int stepCount;
-        final AtomicReference<@Nullable CheckedProofs> checkedProofs = new AtomicReference<>();
+
         volatile @Nullable Refusal refusal;
 
         Entry(Command command) {
@@ -85,10 +77,11 @@ public final class ProofCache {
 
     /** Lets {@code kernel} judge {@code request}, and uses {@code search} where it accepts no cached proof. */
     public Judgment judgeCommand(Kernel kernel, CommandRequest request, ProofSearch search) {
-        CachingProver prover = new CachingProver(requireEntry(request.command()), search);
-        Judgment judgment = kernel.judgeCommand(request, prover);
+        Judgment judgment = kernel.judgeCommand(request, new CachingProver(requireEntry(request.command()), search));
         if (judgment.authorization() != null) {
-            prover.offerAuthorization(judgment.authorization());
+            search.getCommandProofs()
+                    .keySet()
+                    .retainAll(judgment.authorization().getSupports().keySet());
         }
         return judgment;
     }
@@ -117,28 +110,9 @@ public final class ProofCache {
             this.search = search;
         }
 
-        /**
-         * Keeps {@code authorization} for the next check if this one is preliminary. The collector would copy one that waits
-         * for a dispatch, and a preemption refers to a whole state.
-         */
-        void offerAuthorization(Authorization authorization) {
-            search.getCommandProofs()
-                    .keySet()
-                    .retainAll(authorization.getSupports().keySet());
-            if (search.isPreliminary() && authorization.getPreemptions().isEmpty()) {
-                entry.checkedProofs.set(new CheckedProofs(authorization, search.getCommandProofs()));
-            }
-        }
-
         @Override
-        public @Nullable Authorization findEarlierAuthorization() {
-            CheckedProofs earlier = entry.checkedProofs.getAndSet(null);
-            if (earlier == null) {
-                return null;
-            }
-            // A proof that the kernel requests replaces the earlier one of its rule.
-            search.getCommandProofs().putAll(earlier.proofs());
-            return earlier.authorization();
+        public void reportPassedRules() {
+            search.reportPassedRules();
         }
 
         @Override
@@ -154,7 +128,7 @@ public final class ProofCache {
                     ? requireEntry(requireNonNull(claim.permit()).command())
                     : entry;
             if (!isRetry) {
-                key = computeKey(claim) + (belongsToPermit ? (char) SearchHints.Key.hashFormula(claim.formula()) : 0);
+                key = computeKey(claim) + (belongsToPermit ? (char) FormulaHash.hashFormula(claim.formula()) : 0);
                 while (!belongsToPermit && !usedKeys.add(key)) {
                     key++;
                 }

@@ -17,6 +17,7 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.Rules;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -170,8 +171,9 @@ public final class ProofSearch implements Prover {
         return Objects.requireNonNullElse(search.findIndependentWitness(first), first);
     }
 
-    boolean isPreliminary() {
-        return workspace.isPreliminary();
+    @Override
+    public void reportPassedRules() {
+        workspace.reportPassedRules();
     }
 
     long getStepCount() {
@@ -198,11 +200,18 @@ public final class ProofSearch implements Prover {
 
     /** Spares the search for {@code conflict} if the world of {@code activePoints} violates it. */
     void suggestWorld(Claim conflict, IntList activePoints) {
-        IntList points = HintedSolver.listUncertainPoints(activePoints, conflict.facts());
+        IntList points = listUncertainPoints(activePoints, conflict.facts());
         earlySolutions.computeIfAbsent(
                 conflict,
                 unused -> FormulaTree.evaluateWorld(
                         conflict.formula(), getBounds(conflict.facts()), points, createShortBudget(0)));
+    }
+
+    /** A live sensor is uncertain for a synchronizing close. */
+    private static IntList listUncertainPoints(IntList points, Facts facts) {
+        return IntArrayList.toList(points.intStream()
+                .filter(point -> (facts.getStatus(point) & (Status.UNKNOWN | Status.PERMITS)) != 0
+                        || (!facts.getModel().isSwitch(point) && facts.getStatus(point) != 0)));
     }
 
     /** A permit to which no supply can be routed is usually in another silent area than the command. */
@@ -256,7 +265,7 @@ public final class ProofSearch implements Prover {
 
     /** Returns whether the attempt may no longer search or offer a proof. */
     boolean isExhausted() {
-        return workspace.isSolverExhausted();
+        return workspace.isInterrupted();
     }
 
     /** Returns the result for a claim that the kernel has asked about. */
@@ -457,6 +466,6 @@ public final class ProofSearch implements Prover {
     }
 
     private Solution solveWithin(Formula formula, Bounds bounds, Budget budget) {
-        return workspace.getSolver().solveFormula(formula, bounds, budget);
+        return workspace.solveFormula(formula, bounds, budget);
     }
 }

@@ -1,6 +1,7 @@
 package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.contraction.Contraction;
+import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.GraphSelector;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Facts;
@@ -8,7 +9,9 @@ import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the searches on one state share. Not thread-safe. */
 public final class Workspace {
@@ -37,14 +40,23 @@ public final class Workspace {
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
     private final WorkMeter meter;
-    private FormulaSolver solver = FormulaSolver.SEARCHING;
+    private BooleanSupplier interruption = () -> false;
 
     private int unchargedVisitCount;
-    private boolean isPreliminary;
+    private boolean stopsAfterRules;
     private boolean needsSupport;
 
     /** The generation of {@link #pool} in the latest check that searched the contracted graph. */
     private long contractedCheck = -1;
+
+    /** Ends a check in {@link #runUntilRulesPass}. */
+    private static final class PassedRulesException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private PassedRulesException() {
+            super(null, null, false, false);
+        }
+    }
 
     public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter, GraphSelector graphs) {
         this.state = state;
@@ -97,37 +109,47 @@ public final class Workspace {
         return meter;
     }
 
-    boolean isSolverExhausted() {
-        return getStepCount() > solver.getLastStep();
+    boolean isInterrupted() {
+        return interruption.getAsBoolean();
     }
 
-    FormulaSolver getSolver() {
-        return solver;
-    }
-
-    /** Runs {@code check} with {@code checkSolver} for its searches, and within {@code stepLimit}. */
-    <T> T runWith(FormulaSolver checkSolver, long stepLimit, Supplier<T> check) {
-        FormulaSolver outerSolver = solver;
-        solver = checkSolver;
+    /** Decides {@code formula} within {@code budget}. Every search of a check goes through this method. */
+    Solution solveFormula(Formula formula, Bounds bounds, Budget budget) {
         try {
-            return meter.runWithin(stepLimit, check);
-        } finally {
-            solver = outerSolver;
+            return isInterrupted()
+                    ? new Solution.Undecided(true)
+                    : bounds.runSearch(budget, (scope, part) -> new CaseSearch(formula, scope, part).findSolution());
+        } catch (Budget.ExhaustedException e) {
+            return new Solution.Undecided(isInterrupted());
         }
     }
 
-    /** Runs {@code check} ahead of the state thread, which checks the same command again if it passes. */
-    public <T> T runPreliminaryCheck(Supplier<T> check) {
-        isPreliminary = true;
+    /** Runs {@code check}. Once {@code isInterrupted} holds, which must be for good, its searches leave every claim undecided. */
+    public <T extends @Nullable Object> T runInterruptibly(BooleanSupplier isInterrupted, Supplier<T> check) {
+        interruption = isInterrupted;
         try {
             return check.get();
         } finally {
-            isPreliminary = false;
+            interruption = () -> false;
         }
     }
 
-    boolean isPreliminary() {
-        return isPreliminary;
+    /** Returns the result of {@code check}, or null as soon as its command has passed its own rules. */
+    public <T> @Nullable T runUntilRulesPass(Supplier<T> check) {
+        stopsAfterRules = true;
+        try {
+            return check.get();
+        } catch (PassedRulesException e) {
+            return null;
+        } finally {
+            stopsAfterRules = false;
+        }
+    }
+
+    void reportPassedRules() {
+        if (stopsAfterRules) {
+            throw new PassedRulesException();
+        }
     }
 
     /** Returns each station's number of lines from {@code station}. */

@@ -163,6 +163,7 @@ public sealed interface EntryContent {
      * @param permit the permit that a decision issued, dispatched or voided
      * @param preempted the other permits that a decision voided
      * @param proof what the kernel checked for a decision that issued or dispatched a permit
+     * @param check null if the request was wholly decided on the predecessor of the entry
      */
     record Answer(
             Receipt receipt,
@@ -170,10 +171,22 @@ public sealed interface EntryContent {
             @SinceLevel(2) List<Permit> preempted,
 
             @SinceLevel(value = 2, omittable = true) @Nullable
-            EncodedProof proof)
+            EncodedProof proof,
+
+            @SinceLevel(ConcurrentCheck.FORMAT_LEVEL) @Nullable
+            ConcurrentCheck check)
             implements EntryContent {
+        public Answer(
+                Receipt receipt, @Nullable PermitRecord permit, List<Permit> preempted, @Nullable EncodedProof proof) {
+            this(receipt, permit, preempted, proof, null);
+        }
+
         public Answer(Receipt receipt, @Nullable PermitRecord permit) {
             this(receipt, permit, List.of(), null);
+        }
+
+        public Answer withCheck(ConcurrentCheck newCheck) {
+            return new Answer(receipt, permit, preempted, proof, newCheck);
         }
     }
 

@@ -449,6 +449,7 @@ public final class Supervision {
                         .getRecentTrips()
                         .addTrip(new RecentTrips.Trip(device, transaction.getVersion()));
                 tables.recloseWindows().startWindow(device, transaction);
+                transaction.markPossibleTrip();
             }
         }
     }

@@ -82,7 +82,8 @@ public record NetworkTables(
         return tables;
     }
 
-    public Snapshot createSnapshot(EncodedModel model) {
+    /** {@code minCheckVersion} is the oldest network version on which a later entry can have checked a permit. */
+    public Snapshot createSnapshot(EncodedModel model, long minCheckVersion) {
         return new Snapshot(
                 model,
                 grid.getSectionVersions(),
@@ -91,7 +92,7 @@ public record NetworkTables(
                 permits.getPermits(),
                 tags.getTags(),
                 outages.getValues(),
-                grid.listRetainedReadings(),
+                grid.listRetainedReadings(minCheckVersion),
                 grid.getTopology().getRecentTrips().listTrips(),
                 recloseWindows.getWindows(),
                 grid.getRecentMovements().getWindows());

@@ -132,9 +132,9 @@ public final class PermitTable {
         return store.getCommand(permit);
     }
 
-    /** Applies a decision that issued, dispatched or voided a permit. */
-    public void applyRecord(PermitRecord record, Transaction transaction) {
-        long checkVersion = transaction.getFormatLevel() == FormatLevel.OLDEST ? 0 : transaction.getVersion() - 1;
+    /** Applies a decision that issued, dispatched or voided a permit, and was made on {@code networkVersion}. */
+    public void applyRecord(PermitRecord record, long networkVersion, Transaction transaction) {
+        long checkVersion = transaction.getFormatLevel() == FormatLevel.OLDEST ? 0 : networkVersion;
         CommandProgress progress =
                 transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL && record.delivery() != null
                         ? CommandProgress.DISPATCHED

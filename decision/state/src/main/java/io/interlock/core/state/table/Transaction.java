@@ -27,6 +27,7 @@ public final class Transaction {
     private final BitSet firstSnapshotChanges = new BitSet(0);
     private @Nullable Map<Integer, MovementSource> sourcesByChangeIndex;
     private @Nullable ModelMigration migration;
+    private boolean hasPossibleTrip;
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
         this.version = version;
@@ -80,6 +81,14 @@ public final class Transaction {
     /** Returns all movements of the entry in sequence, also those that exceed the rate limit of events. */
     public List<Movement> getMovements() {
         return movements;
+    }
+
+    public void markPossibleTrip() {
+        hasPossibleTrip = true;
+    }
+
+    public boolean hasPossibleTrip() {
+        return hasPossibleTrip;
     }
 
     void addReportedChange(ReportedChange change) {

@@ -127,12 +127,11 @@ public final class VersionedTopology {
         return LongArrayList.wrap(sectionVersions.toArray());
     }
 
-    /** Lists the readings that any outstanding permit retains, oldest first. */
-    List<RetainedReading> listRetainedReadings() {
+    /** Lists the readings that any outstanding permit retains, or would with {@code minCheckVersion}, oldest first. */
+    List<RetainedReading> listRetainedReadings(long minCheckVersion) {
         long oldestVersion = getTopology().listOutstanding().stream()
                 .mapToLong(OutstandingCommand::checkVersion)
-                .min()
-                .orElse(OutstandingCommand.NO_RETENTION);
+                .reduce(minCheckVersion, Math::min);
         return getTopology().getRetainedReadings().listEntries(oldestVersion);
     }
 

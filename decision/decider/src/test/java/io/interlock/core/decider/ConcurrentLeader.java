@@ -1,0 +1,58 @@
+package io.interlock.core.decider;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
+import io.interlock.core.decider.concurrent.CheckResult;
+import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.ConcurrentChecker;
+import io.interlock.core.decider.concurrent.PendingCommands;
+import io.interlock.core.model.Action;
+import io.interlock.core.state.InterlockState;
+
+/** Checks requests as a leader's workers do, and logs them whenever the test chooses. */
+final class ConcurrentLeader {
+    private final TestInterlock interlock;
+    private final PendingCommands pending;
+    private final InterlockState worker;
+    private int requestCount;
+
+    ConcurrentLeader(TestInterlock interlock) {
+        this.interlock = interlock;
+        pending = new PendingCommands(() -> interlock.getState().publishVersion());
+        worker = interlock.getState().copy();
+    }
+
+    CheckResult checkCommand(String device, Action action, boolean dispatch) {
+        return checkRequest(new Request.Command("concurrent" + ++requestCount, device, action, false, null, dispatch));
+    }
+
+    CheckResult checkDispatch(String permitId) {
+        return checkRequest(new Request.Dispatch("concurrent" + ++requestCount, permitId));
+    }
+
+    /** Returns null if {@code result} must be repeated. */
+    Decision logResult(CheckResult result) {
+        if (!(result instanceof CheckedRequest checked)) {
+            return null;
+        }
+        try {
+            Receipt receipt = interlock.getDecider().decideCheckedRequest(checked);
+            return receipt == null ? null : (Decision) receipt.reply();
+        } finally {
+            dropResult(checked);
+        }
+    }
+
+    void dropResult(CheckResult result) {
+        if (result instanceof CheckedRequest checked) {
+            pending.removeCommand(checked.getCheck().sequence());
+        }
+    }
+
+    private CheckResult checkRequest(Request request) {
+        worker.moveToVersion(interlock.getState().publishVersion());
+        return ConcurrentChecker.checkRequest(worker, new Submission("alice", request), interlock.getNowMs(), pending);
+    }
+}

@@ -1,0 +1,40 @@
+package io.interlock.replica.sequencer;
+
+import io.interlock.core.decider.concurrent.CheckResult;
+import io.interlock.transport.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/** A command or dispatch between its admission and its answer. The queues that pass it between threads publish its fields. */
+final class CheckTask {
+    final QueuedRequest request;
+    final String device;
+
+    /** The leader has fired its timers up to this time, which is not before the arrival of the request. */
+    long minLogTimeMs;
+
+    /** Whether an attempt has exceeded the work limit for short checks. */
+    boolean isLong;
+
+    /** Whether the latest attempt has that limit. */
+    boolean isLimited;
+
+    /** The attempts that were outdated or blocked. */
+    int repetitionCount;
+
+    /** Null if the latest attempt has exceeded its limit or thrown. */
+    @Nullable
+    CheckResult result;
+
+    boolean hasFailed;
+    Cancellable timeout = () -> {};
+    volatile boolean isOverdue;
+
+    CheckTask(QueuedRequest request, String device) {
+        this.request = request;
+        this.device = device;
+    }
+
+    String getUser() {
+        return request.submission().user();
+    }
+}
