@@ -13,6 +13,7 @@ import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
@@ -20,30 +21,43 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** Finds the devices in those {@link ExposedRegions} that a short search cannot bound. It searches the coarse graph, without a limit. */
 final class CoarseRegions {
     /** Enough to pass the switches of one bay. */
     private static final int SUPPLY_CANDIDATE_STEP_LIMIT = 12;
 
+    /** A region with this many times the vertices of a short search also serves for narrower ones. */
+    private static final int REUSED_SIZE_FACTOR = 2;
+
     private final SwitchMovement movement;
     private final WorldSet worlds;
     private final Traversal traversal;
     private final Frame open;
-    private final Map<Side, Region> sides = new HashMap<>(0);
-    private final Map<Side, IntList> bayPoints = new HashMap<>(0);
+    private final Map<Search, Region> regions = new LinkedHashMap<>(0);
+    private final IdentityHashMap<Region, IntList> bayPoints = new IdentityHashMap<>(0);
 
-    private record Side(View view, int terminal, Barrier barrier) {}
+    private record Search(Frame frame, IntList starts, Barrier barrier) {
+        /** Returns whether this differs from {@code other} only in a barrier with fewer features and nodes. */
+        boolean includesSearch(Search other) {
+            return frame.equals(other.frame)
+                    && starts.equals(other.starts)
+                    && (barrier.features() & ~Feature.addSpecialCases(other.barrier.features())) == 0
+                    && other.barrier.nodes().containsAll(barrier.nodes())
+                    && other.barrier.partialAtoms().containsAll(barrier.partialAtoms());
+        }
+    }
 
-    /**
-     * @param points those in the region that have a permit or are in travel
-     * @param frontier the nodes outside it to which an edge other than a breaker may lead
-     */
-    record Region(IntList points, IntList frontier) {}
+    /** {@code points} are those at {@code vertices} that have a permit or are in travel. */
+    record Region(IntList vertices, IntList points) {}
 
     CoarseRegions(SwitchMovement movement, WorldSet worlds, Traversal traversal) {
         this.movement = movement;
@@ -64,48 +78,65 @@ final class CoarseRegions {
             return;
         }
         Barrier extended = far == IdIndex.ABSENT ? barrier : addSupplyNodes(exposure, frame, near, far, barrier);
-        Side side = new Side(exposure.view(), near, extended);
-        Region region = sides.computeIfAbsent(side, unused -> searchRegion(frame, IntList.of(near), extended));
+        Region region = searchRegion(frame, IntList.of(near), extended);
         points.addAll(region.points);
         if (exposure.extent() == Extent.BAY) {
-            points.addAll(bayPoints.computeIfAbsent(side, unused -> listBayPoints(region)));
+            points.addAll(bayPoints.computeIfAbsent(region, unused -> listBayPoints(frame, region)));
         }
     }
 
+    /** Returns the region, or an earlier one that includes it and is so large that a further search would cost more than it saves. */
     Region searchRegion(Frame frame, IntList starts, Barrier barrier) {
-        Graph graph = selectGraph(frame);
-        IntList vertices = new IntArrayList();
-        traversal.visitRegion(graph, worlds, frame, starts, barrier, Long.MAX_VALUE, vertices::add);
+        Search search = new Search(frame, starts, barrier);
+        int minSize = REUSED_SIZE_FACTOR * traversal.getGraphs().getNodeStepLimit();
+        return regions.entrySet().stream()
+                .filter(entry -> entry.getKey().equals(search)
+                        || (entry.getValue().vertices.size() > minSize
+                                && entry.getKey().includesSearch(search)))
+                .map(Map.Entry::getValue)
+                .min(Comparator.comparingInt(region -> region.vertices.size()))
+                .orElseGet(() -> regions.computeIfAbsent(search, this::runSearch));
+    }
+
+    private Region runSearch(Search search) {
+        Graph graph = selectGraph(search.frame);
         Region region = new Region(new IntArrayList(), new IntArrayList());
-        Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
-        EdgeRange exits = new EdgeRange();
-        Frame bay = getBayFrame();
-        for (int number = 0; number < vertices.size(); number++) {
-            graph.forEachPoint(vertices.getInt(number), point -> {
-                if (worlds.getFacts().hasAnyFlag(point, Status.PERMITS | Status.IN_TRAVEL)) {
-                    region.points.add(point);
-                }
-            });
-            graph.selectExits(vertices.getInt(number), exits);
-            for (int index = exits.getFirstIndex(); index < exits.getEndIndex(); index++) {
-                int edge = exits.getEdge(index);
-                if (!traversal.hasVisited(graph.findVertex(adjacency.getTarget(edge)))
-                        && worlds.getEdgeValue(bay, edge) != Truth.FALSE) {
-                    region.frontier.add(adjacency.getTarget(edge));
-                }
+        IntConsumer pointCollector = point -> {
+            int status = worlds.getFacts().getStatus(point);
+            if ((status & (Status.PERMITS | Status.IN_TRAVEL)) != 0 && status != Status.RECLOSING) {
+                region.points.add(point);
             }
-        }
+        };
+        traversal.visitRegion(graph, worlds, search.frame, search.starts, search.barrier, Long.MAX_VALUE, vertex -> {
+            graph.forEachPoint(vertex, pointCollector);
+            return region.vertices.add(vertex);
+        });
         return region;
     }
 
     /**
      * A coarse vertex does not list its unknown disconnectors. But a path without a breaker from one of them, or from one that
-     * leaves the region, has the nodes outside the region behind its frontier or the device.
+     * leaves the region, has the nodes outside the region behind the device or its frontier: the edges other than breakers that may leave it.
      */
-    private IntList listBayPoints(Region region) {
-        IntList starts = new IntArrayList(region.frontier);
+    private IntList listBayPoints(Frame frame, Region region) {
+        Graph graph = selectGraph(frame);
+        Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
+        IntSet vertices = new IntOpenHashSet(region.vertices);
+        EdgeRange exits = new EdgeRange();
+        Frame bay = getBayFrame();
+        IntList starts = new IntArrayList();
+        region.vertices.forEach(vertex -> {
+            graph.selectExits(vertex, exits);
+            for (int index = exits.getFirstIndex(); index < exits.getEndIndex(); index++) {
+                int edge = exits.getEdge(index);
+                if (worlds.getEdgeValue(bay, edge) != Truth.FALSE
+                        && !vertices.contains(graph.findVertex(adjacency.getTarget(edge)))) {
+                    starts.add(adjacency.getTarget(edge));
+                }
+            }
+        });
         starts.addAll(movement.getTerminals());
-        return searchRegion(getBayFrame(), starts, Barrier.NONE).points;
+        return searchRegion(bay, starts, Barrier.NONE).points;
     }
 
     /** Adds to {@code barrier} nodes that every path from {@code far} to its supply passes, so that the separate side lacks them. */

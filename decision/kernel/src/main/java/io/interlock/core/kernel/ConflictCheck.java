@@ -140,7 +140,12 @@ final class ConflictCheck {
             }
             addGroup(devices, group, groupsByDevice);
             if ((group & boundedGroups & table.tripGroups) != 0) {
-                addGroup(reclose.listDevices(requireNonNull(exposure)), group, groupsByDevice);
+                IntList disconnectors = new IntArrayList();
+                if (!reclose.addLocalDevices(requireNonNull(exposure), disconnectors)) {
+                    disconnectors = reclose.listDisconnectors();
+                    boundedGroups &= ~group;
+                }
+                addGroup(disconnectors, group, groupsByDevice);
             }
         }
         groupsByDevice.forEach((device, mask) -> addUnsupported(device, mask, candidates));
@@ -150,7 +155,8 @@ final class ConflictCheck {
     private void addGroup(IntCollection devices, long group, Int2LongMap groupsByDevice) {
         for (IntIterator iterator = devices.iterator(); iterator.hasNext(); ) {
             int device = iterator.nextInt();
-            if (rules.facts().hasAnyFlag(device, Status.PERMITS)) {
+            int status = rules.facts().getStatus(device);
+            if ((status & Status.PERMITS) != 0 && status != Status.RECLOSING) {
                 groupsByDevice.put(device, groupsByDevice.get(device) | group);
             }
         }

@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.network.Feature.NONE;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.SOURCES;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
+import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Exposure.Extent;
 import io.interlock.core.kernel.logic.Atom;
@@ -39,6 +40,9 @@ final class ExposedRegions {
 
     /** A search without a barrier gets this fraction of the steps, because it ends only in a radial part of the grid. */
     private static final int RADIAL_LIMIT_DIVISOR = 4;
+
+    /** A search with every unknown point closed gets this many times the steps, because the coarse graph cannot bound it. */
+    private static final int CLOSED_LIMIT_FACTOR = 16;
 
     private final SwitchMovement movement;
     private final ExposureTable table;
@@ -134,12 +138,15 @@ final class ExposedRegions {
      * of the permit and one of the command. It searches from either end, and on the permit's own readings.
      */
     boolean excludesPermit(Obligation obligation, long groups, int stepLimit) {
-        Exposure previous = null;
         for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
             Exposure exposure = table.getExposure(remaining);
             if (exposure == null || exposure.lacking() == NONE || exposure.extent().disconnectorFeature != NONE) {
                 return false;
             }
+        }
+        Exposure previous = null;
+        for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
+            Exposure exposure = requireNonNull(table.getExposure(remaining));
             boolean isRepeated =
                     previous != null && previous.view() == exposure.view() && previous.lacking() == exposure.lacking();
             if (!isRepeated
@@ -206,13 +213,24 @@ final class ExposedRegions {
                                 new Side(exposure, near),
                                 unused -> checker.isLemmaProven(
                                         exposure.defineSides(open, near, far, facts.getModel()), facts)))
-                || addSideWithin(exposure, near, far, longLimit, points)) {
+                || addSideWithin(exposure, near, far, longLimit, points)
+                || (isUnlimited
+                        && exposure.extent() == Extent.CERTAINLY_LACKING
+                        && addCertainlyLackingSide(exposure, near, points))) {
             return true;
         } else if (isUnlimited) {
             coarseRegions.addSide(
                     exposure, near, far, createBarrier(exposure.view(), near, exposure.lacking(), true), points);
         }
         return isUnlimited;
+    }
+
+    /** The side is part of the one that it has with every unknown point closed, and most of those soon reach a source. */
+    private boolean addCertainlyLackingSide(Exposure exposure, int near, IntCollection points) {
+        Frame frame = open.withView(exposure.view()).withMode(Mode.UNCOMMANDED_ACTIVE);
+        return addRegion(
+                searchRegion(frame, IntList.of(near), new Barrier(exposure.lacking()), CLOSED_LIMIT_FACTOR * longLimit),
+                points);
     }
 
     private boolean addSideWithin(Exposure exposure, int near, int far, int stepLimit, IntCollection points) {

@@ -1,7 +1,12 @@
 package io.interlock.core.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleMode;
+import io.interlock.core.kernel.logic.Domain;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
@@ -12,8 +17,10 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.DisconnectorInTravelRule;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -58,10 +65,22 @@ final class RecloseCheck {
         return rules.facts().withTripsAfter(oldestVersion);
     }
 
-    /** Returns a superset of the dispatched disconnectors with a later trip that have {@code exposure}. */
-    IntList listDevices(Exposure exposure) {
+    /** Adds a superset of the dispatched disconnectors with a later trip that have {@code exposure}, or returns false if that needs a long search. */
+    boolean addLocalDevices(Exposure exposure, IntCollection devices) {
+        for (ExposedRegions regions : regionsByPhase.values()) {
+            IntList points = new IntArrayList();
+            if (!regions.addLocalDevices(exposure, points)) {
+                return false;
+            }
+            devices.addAll(points);
+        }
+        return true;
+    }
+
+    /** Lists the dispatched disconnectors of each phase in which one has a later trip. */
+    IntList listDisconnectors() {
         IntList devices = new IntArrayList();
-        regionsByPhase.values().forEach(regions -> devices.addAll(regions.findDevices(exposure)));
+        regionsByPhase.keySet().forEach(phase -> devices.addAll(trips.getDisconnectors(phase)));
         return devices;
     }
 
@@ -85,10 +104,8 @@ final class RecloseCheck {
         IntSet waivedDevices = violations.stream().anyMatch(claim -> claim.rule() == RULE)
                 ? request.waivers().getOrDefault(RULE, IntSet.of())
                 : IntSet.of();
-        IntSet devices = new IntRBTreeSet();
-        LOADING_EXPOSURES.forEach(exposure -> devices.addAll(
-                listDevices(facts.getModel().hasFollowingSources() ? exposure.addFollowingSources() : exposure)));
-        return devices.intStream()
+        return listLoadableDevices()
+                .intStream()
                 .filter(device -> !waivedDevices.contains(device) && facts.hasAnyFlag(device, Status.UNKNOWN))
                 .mapToObj(facts.state()::getOutstanding)
                 .flatMap(List::stream)
@@ -98,6 +115,32 @@ final class RecloseCheck {
                 .map(this::createClaim)
                 .filter(claim -> !rules.checker().isProven(claim))
                 .toList();
+    }
+
+    /**
+     * Returns a superset of the dispatched disconnectors that the close may load. Where a region is large, those that can carry a
+     * current at all are fewer: a silent one counts only beside the close, and most traveling ones are idle.
+     */
+    private IntSet listLoadableDevices() {
+        Facts facts = getWidestFacts();
+        List<Exposure> exposures = LOADING_EXPOSURES.stream()
+                .map(exposure -> facts.getModel().hasFollowingSources() ? exposure.addFollowingSources() : exposure)
+                .toList();
+        IntSet devices = new IntRBTreeSet();
+        if (exposures.stream().allMatch(exposure -> addLocalDevices(exposure, devices))) {
+            return devices;
+        }
+        Frame before = rules.movement().getFrameBefore();
+        Traversal traversal = rules.checker().traversal();
+        devices.clear();
+        devices.addAll(new Domain(before, IdIndex.ABSENT, Feature.TRAVELING_DISCONNECTOR, Feature.NONE)
+                .listAllTravelingDisconnectors(facts, traversal));
+        for (int terminal : rules.movement().getTerminals()) {
+            Domain bay = new Domain(
+                    before.withView(View.WITHOUT_BREAKERS), terminal, Feature.UNKNOWN_DISCONNECTOR, Feature.NONE);
+            devices.addAll(requireNonNull(bay.listElements(facts, traversal, Long.MAX_VALUE)));
+        }
+        return devices;
     }
 
     private Claim createClaim(OutstandingCommand permit) {

@@ -173,11 +173,6 @@ public final class Traversal {
         return worlds.withoutRecorder();
     }
 
-    /** Returns whether the visitor of the latest search has got {@code vertex}. */
-    public boolean hasVisited(int vertex) {
-        return numbers[vertex] >= firstNumber && parentIndices[numbers[vertex] - firstNumber] == VISITED;
-    }
-
     /** As {@link #visitRegion}, for the vertices of {@code graph}. Inexact ones make the region larger. */
     public boolean visitRegion(
             Graph graph,

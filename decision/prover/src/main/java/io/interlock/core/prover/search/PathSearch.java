@@ -20,6 +20,7 @@ final class PathSearch {
 
     private final SearchGraph graph;
     private final Atom atom;
+    private final @Nullable IntPredicate region;
     private final Exploration forward;
     private @Nullable Exploration backward;
     /** The numbers of the nodes of each side that are known not to end the search; finally, that of the one that does. */
@@ -37,11 +38,18 @@ final class PathSearch {
         this(
                 graph,
                 atom,
+                null,
                 graph.getExploration(atom.start()),
                 atom.isConnection() ? graph.getExploration(atom.target()) : null);
     }
 
-    private PathSearch(SearchGraph graph, Atom atom, Exploration forward, @Nullable Exploration backward) {
+    private PathSearch(
+            SearchGraph graph,
+            Atom atom,
+            @Nullable IntPredicate region,
+            Exploration forward,
+            @Nullable Exploration backward) {
+        this.region = region;
         this.graph = graph;
         this.atom = atom;
         this.forward = forward;
@@ -49,11 +57,12 @@ final class PathSearch {
         nextListingCount = atom.ignoredNodes() == null ? 0 : Long.MAX_VALUE;
     }
 
-    /** Starts a search for a path whose vertices are in {@code region}, except near listed targets. It shares no work. */
+    /** Starts a search for a path whose vertices are in {@code region}. It shares no work. */
     static PathSearch startWithin(SearchGraph graph, Atom atom, IntPredicate region) {
         return new PathSearch(
                 graph,
                 atom,
+                region,
                 new Exploration(graph, atom.start(), region),
                 atom.isConnection() ? new Exploration(graph, atom.target(), region) : null);
     }
@@ -134,7 +143,7 @@ final class PathSearch {
     /** Examines the nodes that either side has reached since the last call, also for other atoms. */
     private boolean findEnd() {
         if (backward == null && forward.getExpandedCount() >= nextListingCount) {
-            backward = graph.findTargetExploration(atom, TARGETS_PER_VISIT * nextListingCount);
+            backward = graph.findTargetExploration(atom, TARGETS_PER_VISIT * nextListingCount, region);
             nextListingCount = nextListingCount == 0 ? MAX_ONE_SIDED_VISITS : 4 * nextListingCount;
         }
         Exploration other = backward;

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,11 +168,11 @@ final class SearchGraph {
         return !atoms.isEmpty() && vertices.isAnyTarget(worlds, frame, vertex, atoms);
     }
 
-    /** Returns the search from all nodes with one of {@code features}, or null unless they are at most {@code maxCount}. */
+    /** Returns the search from all nodes with one of {@code features}, or null unless they are at most {@code maxCount}. One within a {@code region} is not shared. */
     @Nullable
-    Exploration findTargetExploration(Atom atom, long maxCount) {
+    Exploration findTargetExploration(Atom atom, long maxCount, @Nullable IntPredicate region) {
         int key = -atom.features();
-        Exploration exploration = findExploration(key);
+        Exploration exploration = region == null ? findExploration(key) : null;
         if (exploration != null) {
             return exploration;
         }
@@ -204,7 +205,7 @@ final class SearchGraph {
         if (bound != Truth.TRUE && targets.size() < candidates.size()) {
             return null;
         }
-        exploration = addExploration(key);
+        exploration = region == null ? addExploration(key) : new Exploration(this, key, region);
         targets.forEach(exploration::addStart);
         return exploration;
     }
