@@ -8,7 +8,7 @@ enum HardCase {
     /** As {@code bench --scenario reclosing}: most tripped breakers have a permit, and the dead area stays dead. */
     RECLOSING(Condition.BLACKOUT, Focus.BLACKOUT_BOUNDARY, 0, 800, 2_000),
     DEAD_AREA(Condition.BLACKOUT, Focus.DEAD_AREA, 0, 600, 8_000),
-    /** Each tripped line breaker may reclose for 32 s, and the storm's own have just tripped. */
+    /** The storm's line breakers have just tripped, and may all reclose. */
     AUTO_RECLOSE(Condition.STORM, Focus.GRID, 20, 600, 8_000),
     RESTORATION(Condition.STORM, Focus.GRID, 20, 600, 8_000),
     HALF_SILENT(Condition.STORM, Focus.GRID, 50, 600, 8_000),

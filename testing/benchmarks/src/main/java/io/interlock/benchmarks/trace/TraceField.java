@@ -3,7 +3,6 @@ package io.interlock.benchmarks.trace;
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.model.LineEndBreakers;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.table.RecentMovements;
@@ -38,7 +37,7 @@ final class TraceField {
     private final GridModel model;
     private final PhysicalGrid grid;
     private final BitSet silentStations = new BitSet();
-    private final BitSet autoReclosingBreakers = new BitSet();
+
     private final Int2IntOpenHashMap movementCounts = new Int2IntOpenHashMap();
     private final BitSet badDevices = new BitSet();
     private final BitSet travelingDevices = new BitSet();
@@ -93,10 +92,8 @@ final class TraceField {
         events.scheduleRepeatedEvent(LINE_TRIP_PERIOD_MS / definition.lines().size(), () -> tripLine(true));
     }
 
-    /** Gives each line breaker an auto-reclose, and starts its window for those that have tripped. */
-    void enableAutoReclose() {
-        LineEndBreakers.findBreakers(model, node -> false)
-                .forEach(id -> autoReclosingBreakers.set(model.getPoints().requireIndex(id)));
+    /** Starts the auto-reclose of the breakers that have tripped so far. */
+    void startRecloseWindows() {
         trippedBreakers.forEach(this::startRecloseWindow);
     }
 
@@ -167,7 +164,7 @@ final class TraceField {
     }
 
     private void startRecloseWindow(int breaker) {
-        if (autoReclosingBreakers.get(breaker)) {
+        if (model.getSwitch(breaker).autoRecloseMs() != null) {
             writer.writeRecloseWindow(breaker, true);
             events.scheduleEvent(RECLOSE_WINDOW_MS, () -> writer.writeRecloseWindow(breaker, false));
         }

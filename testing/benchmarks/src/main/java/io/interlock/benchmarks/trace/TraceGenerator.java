@@ -24,7 +24,9 @@ public final class TraceGenerator implements Callable<Integer> {
     @Nullable
     Path modelFile;
 
-    @Option(names = "--storm-equipment", description = "Add grid-following sources to the generated grid.")
+    @Option(
+            names = "--storm-equipment",
+            description = "Add auto-reclose and grid-following sources to the generated grid.")
     boolean hasStormEquipment;
 
     @Option(names = "--seconds", description = "The virtual duration.")
@@ -47,8 +49,10 @@ public final class TraceGenerator implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        String grid =
-                modelFile == null ? (hasStormEquipment ? "storm:" : "generated:") + stationCount + ":" + seed : "file";
+        String grid = modelFile == null
+                ? (hasStormEquipment || hardCase == HardCase.AUTO_RECLOSE ? "storm:" : "generated:") + stationCount
+                        + ":" + seed
+                : "file";
         GridModel model = Trace.createModel(grid, modelFile);
         double scale = (double) model.getStations().size() / HardCase.STATION_COUNT;
         TraceTimeline events = new TraceTimeline(1_000L * durationSeconds);
@@ -64,7 +68,7 @@ public final class TraceGenerator implements Callable<Integer> {
             if (hardCase == HardCase.MASS_SILENCE) {
                 events.scheduleEvent(faultTimeMs, field::silenceHalfOfTheStations);
             } else if (hardCase == HardCase.AUTO_RECLOSE) {
-                field.enableAutoReclose();
+                field.startRecloseWindows();
             } else if (hardCase == HardCase.MASS_TRIP) {
                 int lineCount = model.getDefinition().lines().size() / 10;
                 events.scheduleEvent(
