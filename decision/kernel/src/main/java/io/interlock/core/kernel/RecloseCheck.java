@@ -134,7 +134,7 @@ final class RecloseCheck {
         Traversal traversal = rules.checker().traversal();
         devices.clear();
         devices.addAll(new Domain(before, IdIndex.ABSENT, Feature.TRAVELING_DISCONNECTOR, Feature.NONE)
-                .listAllTravelingDisconnectors(facts, traversal));
+                .listGridWideElements(facts, traversal));
         for (int terminal : rules.movement().getTerminals()) {
             Domain bay = new Domain(
                     before.withView(View.WITHOUT_BREAKERS), terminal, Feature.UNKNOWN_DISCONNECTOR, Feature.NONE);

@@ -8,6 +8,7 @@ import io.interlock.core.model.Adjacency;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
@@ -17,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * The nodes of held loads or sources, or the switches, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
  * without passing a node that certainly reaches one of {@code barrierFeatures}. It omits switches that the frame fixes.
  * A formula about an unknown or traveling disconnector must be false if that can carry no current, because a list may omit it then.
+ * So must one about a recent closing, unless a terminal reaches a grid-following source and no sensor in {@link View#OBSERVATION}.
  */
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
+    private static final int COARSE_STEP_LIMIT = 1_024;
+
     /**
      * Returns the elements, or null if that takes more than {@code stepLimit} steps. A proof refers to their order, which is that
      * of a short search, or else ascending.
@@ -52,25 +56,57 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         return new IntArrayList(elements);
     }
 
+    /** Returns whether {@link #listGridWideElements} applies. */
+    public boolean hasGridWideList() {
+        return feature == Feature.TRAVELING_DISCONNECTOR || feature == Feature.RECENT_CLOSING;
+    }
+
     /**
-     * If the elements are traveling disconnectors, returns all in the grid that may carry a current. That list assumes that only
+     * Returns the traveling disconnectors or recent closings of the whole grid that no list may omit. It assumes that only
      * uncertain switches and the commanded one move, so a frame that fixes another gets a longer one.
      */
-    public IntList listAllTravelingDisconnectors(Facts facts, Traversal traversal) {
+    public IntList listGridWideElements(Facts facts, Traversal traversal) {
         facts.recordUnwatchableRead();
         boolean fixesKnownSwitch = false;
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
             fixesKnownSwitch |= position.device() != facts.replacedKey()
                     && Mode.WORLD.getValue(facts.state().getStatus(position.device())) != Truth.UNCERTAIN;
         }
-        IntStream devices = fixesKnownSwitch
-                ? facts.streamTravelingDevices()
-                : traversal
-                        .getGraphs()
-                        .listTravelingDisconnectors(facts, traversal)
-                        .intStream();
+        GridWideElements shared = traversal.getGraphs().getGridWideElements(facts);
+        IntStream devices;
+        if (feature == Feature.RECENT_CLOSING) {
+            IntList closings = fixesKnownSwitch
+                    ? GridWideElements.findRecentClosings(facts, frame, traversal)
+                    : shared.listRecentClosings(traversal);
+            devices = selectInRegion(closings, facts, traversal);
+        } else {
+            devices = fixesKnownSwitch
+                    ? facts.streamTravelingDevices()
+                    : shared.listTravelingDisconnectors(traversal).intStream();
+        }
         WorldSet worlds = new WorldSet(facts);
         return IntArrayList.toList(devices.filter(device -> isElement(worlds, device)));
+    }
+
+    /** Keeps the {@code devices} with a terminal in the coarse region, or all if that is large. */
+    private IntStream selectInRegion(IntList devices, Facts facts, Traversal traversal) {
+        if (devices.isEmpty()) {
+            return IntStream.empty();
+        }
+        Graph graph = traversal.getGraphs().selectGraph(facts, frame, Level.COARSE);
+        IntSet vertices = new IntOpenHashSet();
+        boolean isComplete = traversal.visitRegion(
+                graph,
+                Traversal.selectWorlds(graph, new WorldSet(facts)),
+                frame,
+                IntList.of(start),
+                new Barrier(barrierFeatures),
+                COARSE_STEP_LIMIT,
+                vertices::add);
+        return devices.intStream()
+                .filter(device -> !isComplete
+                        || vertices.contains(graph.findVertex(facts.getModel().getNode1(device)))
+                        || vertices.contains(graph.findVertex(facts.getModel().getNode2(device))));
     }
 
     private void addElements(Graph graph, WorldSet worlds, int vertex, IntSet elements) {

@@ -4,7 +4,6 @@ import io.interlock.core.kernel.contraction.Contraction;
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
-import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a search the contracted graph only where that has the same paths as the nodes. One thread's searches share it. */
@@ -16,7 +15,7 @@ public final class GraphSelector {
     private final StepCounter meter;
     private int nodeStepLimit = DEFAULT_NODE_STEP_LIMIT;
     private @Nullable Contraction contraction;
-    private @Nullable TravelingDisconnectors travelingDisconnectors;
+    private @Nullable GridWideElements elements;
 
     public GraphSelector(StepCounter meter) {
         this.meter = meter;
@@ -80,11 +79,11 @@ public final class GraphSelector {
         return new ContractedGraph(current, level, frame.view(), meter);
     }
 
-    /** Returns the {@link TravelingDisconnectors} for the replaced key of {@code facts}. All proofs of one check share them. */
-    IntList listTravelingDisconnectors(Facts facts, Traversal traversal) {
-        if (travelingDisconnectors == null || !travelingDisconnectors.isValidFor(facts)) {
-            travelingDisconnectors = TravelingDisconnectors.findAll(facts.state(), facts.replacedKey(), traversal);
+    /** Returns the lists for the replaced key of {@code facts}. All proofs of one check share them. */
+    GridWideElements getGridWideElements(Facts facts) {
+        if (elements == null || !elements.isValidFor(facts)) {
+            elements = new GridWideElements(facts.state(), facts.replacedKey());
         }
-        return travelingDisconnectors.devices();
+        return elements;
     }
 }

@@ -1,6 +1,5 @@
 package io.interlock.core.kernel.logic;
 
-import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNullElse;
 
@@ -66,8 +65,8 @@ public final class ProofChecker {
                 case Step.Enumeration(Domain domain, boolean isGridWide) ->
                     domains.computeIfAbsent(
                             domain,
-                            key -> isGridWide && key.feature() == TRAVELING_DISCONNECTOR
-                                    ? key.listAllTravelingDisconnectors(worlds.getFacts(), traversal)
+                            key -> isGridWide && key.hasGridWideList()
+                                    ? key.listGridWideElements(worlds.getFacts(), traversal)
                                     : key.listElements(worlds.getFacts(), traversal, getRemainingSteps()));
                 case Step.Instances(Domain domain, IntList nodes) ->
                     instances.putIfAbsent(domain, domain.listElementsAt(nodes, worlds.getFacts()));

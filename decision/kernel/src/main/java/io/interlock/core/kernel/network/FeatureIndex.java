@@ -16,6 +16,8 @@ import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
 import java.util.Arrays;
 
 /** The {@link Feature}s that the model allows at each node and point. Immutable. */
@@ -25,6 +27,7 @@ public final class FeatureIndex {
 
     private final int[] pointFeatures;
     private final IntArrayList points = new IntArrayList();
+    private final IntList followingSourceNodes = new IntArrayList();
     private int modelFeatures;
 
     FeatureIndex(GridModel model) {
@@ -69,6 +72,9 @@ public final class FeatureIndex {
             nodeWords[2 * node] |= pointFeatures[getPoint(node, index)];
         }
         modelFeatures |= getFixedFeatures(node) | getVariableFeatures(node);
+        if (model.hasFollowingSource(node)) {
+            followingSourceNodes.add(node);
+        }
     }
 
     /** Returns the features that {@code node} has whatever the readings are. */
@@ -93,6 +99,10 @@ public final class FeatureIndex {
 
     public int getPoint(int node, int index) {
         return points.getInt(nodeWords[2 * node + 1] + index);
+    }
+
+    public IntList getFollowingSourceNodes() {
+        return IntLists.unmodifiable(followingSourceNodes);
     }
 
     /** Returns the features that any node can have without a tag. */

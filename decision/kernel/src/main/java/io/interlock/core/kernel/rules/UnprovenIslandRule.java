@@ -19,6 +19,7 @@ import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.GridModel;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
@@ -74,10 +75,15 @@ public record UnprovenIslandRule() implements Rule {
                     not(open.reaches(near, VOLTAGE)),
                     open.reaches(feeding, scope.addFollowingSources(VOLTAGE)),
                     not(open.connects(fed, feeding))));
+            // The island has a terminal of the command, so with that closed it is the sides of both. No path then has
+            // to cross the device.
+            Function<IntFunction<Formula>, Formula> reachesUnmoved = path -> command.isClose()
+                    ? path.apply(far)
+                    : anyOf(path.apply(command.node1()), path.apply(command.node2()));
             Formula wasIsland = allOf(
-                    not(unmoved.reaches(far, SOURCE)),
+                    not(reachesUnmoved.apply(node -> open.reaches(node, SOURCE))),
                     unmoved.reaches(far, LOAD | RECENT_OPENING),
-                    not(unmoved.connects(near, far)),
+                    not(reachesUnmoved.apply(node -> open.connects(near, node))),
                     hasSensors(scope.model()) ? isUnobserved(unmoved, far) : unmoved.reaches(far, FOLLOWING_SOURCE));
             Formula changesIsland = allOf(
                     anyOf(open.connects(far, command.node1()), open.connects(far, command.node2())), not(wasIsland));

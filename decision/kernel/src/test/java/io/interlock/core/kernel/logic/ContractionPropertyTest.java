@@ -196,7 +196,7 @@ class ContractionPropertyTest {
             GridModel model = facts.getModel();
             Frame frame = query.frame.withView(View.CONDUCTING);
             IntList listed = new Domain(frame, 0, Feature.TRAVELING_DISCONNECTOR, Feature.NONE)
-                    .listAllTravelingDisconnectors(facts, query.traversal);
+                    .listGridWideElements(facts, query.traversal);
             int[] omitted = IntStream.range(0, model.getSwitchCount())
                     .filter(device -> model.getSwitchKind(device) == SwitchKind.DISCONNECTOR
                             && facts.hasAnyFlag(device, Status.IN_TRAVEL)

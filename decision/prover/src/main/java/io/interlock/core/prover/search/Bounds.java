@@ -1,6 +1,5 @@
 package io.interlock.core.prover.search;
 
-import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.contraction.Contraction.Level;
@@ -30,10 +29,10 @@ final class Bounds {
     /** From this limit on, another round costs more than a smaller refutation that it may find saves. */
     private static final int LONG_ROUND_VISITS = 512;
 
-    /** Refuting the formula of one more disconnector takes about this many steps. */
-    private static final int STEPS_PER_DISCONNECTOR = 64;
+    /** Refuting the formula of one more element takes about this many steps. */
+    private static final int STEPS_PER_ELEMENT = 64;
 
-    private static final int MIN_TRAVELING_DOMAIN_VISITS = 512;
+    private static final int MIN_GRID_WIDE_VISITS = 512;
 
     private final SearchCache cache;
     /** The value that a point needs for a path to be possible. */
@@ -175,17 +174,20 @@ final class Bounds {
         }
     }
 
-    /** Lists all traveling disconnectors of the grid once the search for those of a domain costs more than they would. */
+    /** Lists the elements of the whole grid once the search for those of a domain costs more than they would. */
     Attempt searchDomain(Domain domain, long visitLimit, Budget budget) {
         Attempt attempt = domainAttempts.computeIfAbsent(domain, unused -> new Attempt());
         if (attempt.isComplete || attempt.limit >= visitLimit) {
             return attempt;
         }
         Facts facts = cache.worlds.getFacts();
-        if (domain.feature() == TRAVELING_DISCONNECTOR && attempt.limit >= MIN_TRAVELING_DOMAIN_VISITS) {
-            IntList elements = domain.listAllTravelingDisconnectors(facts, cache.workspace.traversal());
+        if (domain.hasGridWideList() && attempt.limit >= MIN_GRID_WIDE_VISITS) {
+            IntList elements = attempt.elements.isEmpty()
+                    ? domain.listGridWideElements(facts, cache.workspace.traversal())
+                    : attempt.elements;
+            attempt.elements = elements;
             budget.addSteps(elements.size());
-            if ((long) STEPS_PER_DISCONNECTOR * elements.size() < visitLimit) {
+            if ((long) STEPS_PER_ELEMENT * elements.size() < visitLimit) {
                 return completeDomain(attempt, new Step.Enumeration(domain, true), elements);
             }
         }

@@ -1,9 +1,12 @@
 package io.interlock.core.prover.search;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -121,12 +124,37 @@ final class ConjunctionSolver {
         if (framePoint != IdIndex.ABSENT) {
             return splitOnPoint(cache, framePoint, depth);
         }
-        Atom collision = blocked == null || literals.size() >= MAX_LITERAL_COUNT
+        Atom collision = literals.size() >= MAX_LITERAL_COUNT
                 ? null
-                : selectCollision(cache, blocked.atom(), points);
+                : blocked == null
+                        ? selectEntry(worlds, requireNonNull(violation))
+                        : selectCollision(cache, blocked.atom(), points);
         return collision == null
                 ? splitOnPoint(cache, selectPoint(worlds, points, violation), depth)
                 : splitOnAtom(cache, collision, depth);
+    }
+
+    /**
+     * No cut of a route can use a barrier that holds only with every unknown point closed. For such a {@code violation}, returns the
+     * connection to the node behind its last uncertain switch. One case refutes that from the node, and the other has it as a barrier.
+     */
+    private @Nullable Atom selectEntry(WorldSet worlds, ForbiddenPath violation) {
+        Atom forbidden = violation.literal.atom();
+        if (forbidden.frame().mode() != Mode.UNCOMMANDED_ACTIVE) {
+            return null;
+        }
+        Atom entry = null;
+        for (int edge : violation.search.getResult().edges().toIntArray()) {
+            if (worlds.getEdgeValue(forbidden.frame(), edge) == Truth.UNCERTAIN) {
+                int node = worlds.getFacts().getModel().getAdjacency().getTarget(edge);
+                entry = ((Literal) forbidden.frame().withMode(Mode.WORLD).connects(forbidden.start(), node)).atom();
+            }
+        }
+        return entry == null || isDecided(entry) ? null : entry;
+    }
+
+    private boolean isDecided(Atom atom) {
+        return literals.contains(new Literal(atom, true)) || literals.contains(new Literal(atom, false));
     }
 
     /** Returns the first of {@code points} that the forbidden path of {@code violation}, if any, uses. */
@@ -151,7 +179,7 @@ final class ConjunctionSolver {
         router.listCollisions(cache, blocked, points).forEach(node -> {
             Atom atom = new Atom(blocked.frame(), node, Feature.NONE, blocked.start(), null)
                     .withStart(blocked.frame(), node);
-            if (!literals.contains(new Literal(atom, true)) && !literals.contains(new Literal(atom, false))) {
+            if (!isDecided(atom)) {
                 candidates.add(atom);
             }
         });
@@ -335,7 +363,11 @@ final class ConjunctionSolver {
         for (Frame frame : negativeFrames) {
             Atom lifted = atom.withStart(frame, atom.start());
             if (!frame.equals(atom.frame()) && atom.impliesAtom(lifted, cache.worlds)) {
-                cuts.add(CutSearch.ofStart(cache, lifted, Barrier.deriveFrom(literals, lifted, cache.worlds)));
+                Barrier liftedBarrier = Barrier.deriveFrom(literals, lifted, cache.worlds);
+                cuts.add(CutSearch.ofStart(cache, lifted, liftedBarrier));
+                if (atom.isConnection() && frame.mode() == Mode.UNCOMMANDED_ACTIVE) {
+                    cuts.add(requireNonNull(CutSearch.ofTargets(cache, lifted, liftedBarrier)));
+                }
             }
         }
     }

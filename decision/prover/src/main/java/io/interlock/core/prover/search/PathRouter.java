@@ -4,6 +4,7 @@ import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -130,14 +131,15 @@ final class PathRouter {
         return search.getResult();
     }
 
-    /** The path also exists in the larger view of a negative literal, where more nodes certainly reach what it must avoid. */
+    /** The path also exists in the larger view or mode of a negative literal, where more nodes certainly reach what it must avoid. */
     private IntPredicate addLargerFrames(SearchCache cache, SearchGraph graph, Atom atom, IntPredicate filter) {
         for (Literal literal : literals) {
             Frame frame = literal.atom().frame();
             Atom lifted = atom.withStart(frame, atom.start());
             if (!literal.isPositive()
-                    && frame.view() == View.ISOLATION
-                    && atom.frame().view() != View.ISOLATION
+                    && ((frame.view() == View.ISOLATION && atom.frame().view() != View.ISOLATION)
+                            || (frame.mode() == Mode.UNCOMMANDED_ACTIVE
+                                    && atom.frame().mode() == Mode.WORLD))
                     && atom.impliesAtom(lifted, cache.worlds)
                     && cache.getGraph(frame, Truth.TRUE).isContracted == graph.isContracted) {
                 Barrier barrier = Barrier.deriveFrom(literals, lifted, cache.worlds);

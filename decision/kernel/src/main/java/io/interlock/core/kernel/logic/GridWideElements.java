@@ -1,0 +1,115 @@
+package io.interlock.core.kernel.logic;
+
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The switches of the whole grid that a {@link Domain} needs, for one state and one commanded device, whatever that and the uncertain
+ * switches do. Each list is found when it is first requested.
+ */
+final class GridWideElements {
+    /** A longer search leaves its disconnector in the list. */
+    private static final int STEP_LIMIT = 256;
+
+    private final Facts widest;
+    private final long changeCount;
+    private @Nullable IntList travelingDisconnectors;
+    private @Nullable IntList recentClosings;
+
+    GridWideElements(NetworkState state, int commandedDevice) {
+        widest = new Facts(state).withStatus(commandedDevice, Status.UNKNOWN).withTripsAfter(Long.MIN_VALUE);
+        changeCount = state.getChangeCount();
+    }
+
+    /** Returns those that may carry a current. Each of the others has a certain bypass, or a side without a possible infeed. */
+    IntList listTravelingDisconnectors(Traversal traversal) {
+        if (travelingDisconnectors == null) {
+            WorldSet worlds = new WorldSet(widest);
+            IntList devices = IntArrayList.toList(widest.streamTravelingDevices());
+            devices.removeIf(
+                    device -> !worlds.givesFeature(Frame.CONDUCTING, device, Feature.TRAVELING_DISCONNECTOR, Truth.TRUE)
+                            || !Domain.mayCarryCurrent(widest, Frame.CONDUCTING, device)
+                            || isIdle(device, worlds, traversal));
+            travelingDisconnectors = devices;
+        }
+        return travelingDisconnectors;
+    }
+
+    IntList listRecentClosings(Traversal traversal) {
+        if (recentClosings == null) {
+            recentClosings = findRecentClosings(widest, Frame.CONDUCTING, traversal);
+        }
+        return recentClosings;
+    }
+
+    /**
+     * Returns the switches that may have closed recently, at the nodes that a grid-following source reaches without being observed. On
+     * any readings, such a switch has moved, has a permit, or is the commanded one.
+     */
+    static IntList findRecentClosings(Facts facts, Frame frame, Traversal traversal) {
+        Graph graph = SingleNodeGraph.of(facts);
+        IntSet devices = new IntRBTreeSet();
+        IntConsumer collector = point -> {
+            if (facts.getModel().getNode2(point) != IdIndex.ABSENT
+                    && (point == facts.replacedKey()
+                            || facts.hasQualifier(point)
+                            || (facts.state().getStatus(point) & Status.PERMITS) != 0)) {
+                devices.add(point);
+            }
+        };
+        traversal.visitRegion(
+                new WorldSet(facts),
+                frame.withView(View.OBSERVATION),
+                facts.getFeatureIndex().getFollowingSourceNodes(),
+                new Barrier(Feature.SENSOR),
+                Long.MAX_VALUE,
+                node -> {
+                    graph.forEachPoint(node, collector);
+                    return true;
+                });
+        return new IntArrayList(devices);
+    }
+
+    boolean isValidFor(Facts facts) {
+        return widest.state().equals(facts.state())
+                && changeCount == facts.state().getChangeCount()
+                && widest.replacedKey() == facts.replacedKey();
+    }
+
+    private static boolean isIdle(int device, WorldSet worlds, Traversal traversal) {
+        Frame open = Frame.CONDUCTING.withPosition(device, false);
+        int node1 = worlds.getFacts().getModel().getNode1(device);
+        int node2 = worlds.getFacts().getModel().getNode2(device);
+        Barrier otherTerminal = new Barrier(Feature.NONE, IntSet.of(node2), List.of());
+        return lacksInfeed(node1, open, worlds, traversal)
+                || lacksInfeed(node2, open, worlds, traversal)
+                || traversal.visitRegion(
+                        worlds,
+                        open.withView(View.SWITCHES_ONLY),
+                        IntList.of(node1),
+                        otherTerminal,
+                        STEP_LIMIT,
+                        node -> false);
+    }
+
+    private static boolean lacksInfeed(int node, Frame frame, WorldSet worlds, Traversal traversal) {
+        return !traversal.mayReachFeature(
+                SingleNodeGraph.of(worlds.getFacts()),
+                worlds,
+                frame,
+                node,
+                Barrier.NONE,
+                Feature.INFEED | Feature.FOLLOWING_SOURCE,
+                STEP_LIMIT);
+    }
+}
