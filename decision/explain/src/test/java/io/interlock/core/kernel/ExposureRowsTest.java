@@ -202,7 +202,7 @@ class ExposureRowsTest {
         int checkRegions(SplittableRandom random) {
             Prover prover = random.nextBoolean() ? createSearch() : claim -> List.of();
             Traversal traversal = new Traversal(scenario.getModel(), new RandomStepCounter(random));
-            traversal.getGraphs().setNodeStepLimit(random.nextBoolean() ? 0 : 512);
+            traversal.getGraphs().setNodeStepLimit(random.nextBoolean() ? random.nextInt(3) : 512);
             ExposedRegions regions =
                     new ExposedRegions(getMovement(command), getFacts(), new ClaimChecker(prover, traversal));
             SwitchMovement permitted = getMovement(permit);

@@ -2,12 +2,10 @@ package io.interlock.benchmarks.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -15,17 +13,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class WorkGateTest {
     static List<Path> listTraceFiles() throws IOException {
         return ReplayBenchmark.listTraceFiles(Path.of("traces"));
-    }
-
-    /** The one request of this trace opens a disconnector far from a dispatched close, with half of 4,200 stations silent. */
-    @Test
-    void leavesARequestUndecided() {
-        Trace trace = Trace.readFile(Path.of("src/test/resources/undecided" + Trace.FILE_SUFFIX), null);
-
-        WorkFigures figures = TraceReplay.replayTrace(trace).getFigures();
-
-        KnownBugs.expectFailure(
-                "known bug 14", () -> assertThat(figures.undecidedCount()).isZero());
     }
 
     @ParameterizedTest

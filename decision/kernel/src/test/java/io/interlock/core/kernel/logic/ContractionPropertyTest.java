@@ -223,6 +223,32 @@ class ContractionPropertyTest {
         });
     }
 
+    @Test
+    void omitsOnlyTheRecentClosingsThatBoundNoUnobservedSource() {
+        assertForEachQuery(query -> {
+            Facts facts = query.worlds.getFacts();
+            GridModel model = facts.getModel();
+            Frame frame = query.frame.withView(View.CONDUCTING);
+            Domain domain = new Domain(frame, query.network.drawNode(), Feature.RECENT_CLOSING, Feature.SOURCE);
+            IntList omitted = new IntArrayList(domain.listElementsAt(
+                    new Query(query.network, query.traversal, new WorldSet(facts), frame)
+                            .listRegion(domain.start(), new Barrier(Feature.SOURCE)),
+                    facts));
+            omitted.removeAll(domain.listGridWideElements(facts, query.traversal));
+            Query observation =
+                    new Query(query.network, query.traversal, query.worlds, frame.withView(View.OBSERVATION));
+            for (int device : omitted) {
+                for (int node : IntList.of(model.getNode1(device), model.getNode2(device))) {
+                    assertThat(observation
+                                    .listRegion(node, new Barrier(Feature.SENSOR))
+                                    .intStream())
+                            .noneMatch(model::hasFollowingSource);
+                }
+            }
+            return model.hasFollowingSources() && !omitted.isEmpty();
+        });
+    }
+
     /** {@code check} returns whether the query had the case that it is about. A twentieth of all must. */
     private static void assertForEachQuery(Predicate<Query> check) {
         int relevantCount = 0;

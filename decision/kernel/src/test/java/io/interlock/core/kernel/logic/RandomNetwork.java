@@ -43,7 +43,7 @@ final class RandomNetwork {
         random = new Random(seed);
         nodesPerStation = 3 + random.nextInt(8);
         nodeCount = nodesPerStation * (1 + random.nextInt(8));
-        model = createModel();
+        model = createModel(seed % 2 == 1);
         state = new NetworkState(model);
         IntStream.range(0, model.getPoints().size()).forEach(this::reportKnownValue);
     }
@@ -53,6 +53,11 @@ final class RandomNetwork {
         version++;
         int point = random.nextInt(model.getPoints().size());
         int device = drawDevice();
+        if (model.hasFollowingSources() && model.isSwitch(point)) {
+            state.setRecentlyMoved(point, random.nextInt(3) == 0);
+        } else if (model.hasFollowingSources()) {
+            state.setOutOfService(point, random.nextInt(3) == 0);
+        }
         switch (random.nextInt(13)) {
             case 0 -> setReading(point, UNKNOWN_READINGS.get(model.isSwitch(point) ? random.nextInt(2) : 0));
             case 1 ->
@@ -183,7 +188,7 @@ final class RandomNetwork {
         state.changeReading(point, reading, version);
     }
 
-    private GridModel createModel() {
+    private GridModel createModel(boolean hasFollowingSources) {
         TestNetworkBuilder builder = new TestNetworkBuilder();
         for (int node = 0; node < nodeCount; node++) {
             builder.selectStation("S" + node / nodesPerStation).addNodes("n" + node);
@@ -209,6 +214,9 @@ final class RandomNetwork {
                 case 7, 8 -> builder.addSensor("V" + index, node);
                 case 9 -> builder.addEarthingSwitch("E" + index, node, Position.OPEN);
                 default -> {}
+            }
+            if (hasFollowingSources && random.nextInt(4) == 0) {
+                builder.addFollowingSource("W" + index, node);
             }
         }
         return builder.buildModel();

@@ -3,6 +3,10 @@ package io.interlock.core.state.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.RecentTrips;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
@@ -134,6 +138,14 @@ class CircuitSearchTest {
             if (model.isSwitch(point)) {
                 topology.setReading(point, draw == 0 ? Reading.STALE : draw < 4 ? Reading.OPEN : Reading.CLOSED);
                 topology.setReclosing(point, draw == 1);
+                topology.removeOutstanding(point, "P");
+                if (draw == 2 || draw == 4) {
+                    Command command = new Command(point, draw == 2 ? Action.CLOSE : Action.OPEN, false);
+                    topology.putOutstanding(new OutstandingCommand(
+                            "P", "operator", command, OutstandingCommand.Phase.DISPATCHED, 0, 0));
+                } else if (draw == 5) {
+                    topology.getRecentTrips().addTrip(new RecentTrips.Trip(point, 1));
+                }
             } else {
                 topology.setReading(point, draw < 3 ? Reading.STALE : draw < 7 ? Reading.LIVE : Reading.DEAD);
                 topology.setOutOfService(point, draw == 3);
