@@ -28,8 +28,7 @@ onto a hold raised no alarm. Alarms now take the breaker as it reads, and a hold
 - **Against the oracle:** 90,000 random cases had no unsafe verdict, 19 needless refusals and 6 needless preemptions. 750 of their seeds have trips and
   reclosing breakers. Without a cap of two such breakers, the oracle's enumeration took 462 s.
 - **Physical histories:** 3,750 histories with about 25,300 concurrent dispatches had no accident. 750 of them have trips, recloses, overdue commands, overrides and
-  a sensor that is stuck at dead. In 1,500 histories, a planted defect that ignores the first clause gave 2 accidents, and one that ignores the second gave 16.
-  A sensor that is stuck at live is not covered.
+  a sensor that is stuck at dead or at live. In 1,500 histories, a planted defect that ignores the first clause gave 2 accidents, and one that ignores the second gave 16.
 - **A cluster:** One restoration run of 70 s on 60 stations with auto-reclose had no accident. An accident by the reclose of a trip that was reported before the dispatch
   now fails the benchmark and the fault check. One that needs a later command in the dead time fails only the benchmark.
 

@@ -6,7 +6,6 @@
 - **Fix:** Below level 3, the leader reads that withdrawal from the archive, and rejects each step that closes such a breaker or may energize its
   circuit. No log entry applies differently.
 - **Cost:** Each such breaker needs a release, or a command outside the order. Until the upgrade, `check` and plans do not show the withdrawal.
-- **Still open:** A leader that runs 2.0.0 neither logs the withdrawal nor checks it (operations-5).
-  `UpgradeEntryTest.withdrawsNothingForARestoreThatALeaderOfFormatLevel2HasLogged` is the expected failure.
+- **Later:** The upgrade also covers [a restore by 2.0.0 itself](operations-5-upgrade-forgets-withdrawal.md).
 - **Test:** `UpgradeEntryTest.rejectsTheCloseOfARestoredOrderAtLevel2UntilItsBreakerIsReleased` failed without the fix.
 - **Rerun:** On a real cluster, in one run each, the close was dispatched before the fix and got status 409 after it. The control held.

@@ -61,7 +61,8 @@ export function createReleaseTable(title, onRelease) {
       [createLongList(switches.map((row) => `${row.device} at ${getStationName(row.station)}`)), JUSTIFICATION_FIELD],
       withdraw ? "Withdraw" : "Release",
       async ({ justification }) => {
-        await submitReleases(switches, { withdraw, networkVersion, justification });
+        const permitInDoubt = switches[0].commandInDoubt?.permitId;
+        await submitReleases(switches, { withdraw, networkVersion, justification, permitInDoubt });
         onRelease();
       },
     );

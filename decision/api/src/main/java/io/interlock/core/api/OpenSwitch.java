@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasedBy the operator who released it, or null
  * @param withdrawal the withdrawal of its release, after which no order closes it and WITHDRAWN_CIRCUIT refuses commands; or null
  * @param commandInDoubt the command that may have opened this TRIPPED breaker on purpose, or null. Only a request that
- *     names no other switch then releases it
+ *     names its permit then releases it
  */
 public record OpenSwitch(
         String device,

@@ -320,6 +320,7 @@ public sealed interface Request {
      * Lets plans close {@code devices}, or withdraws that. The reply is a {@link SwitchRelease}.
      *
      * @param networkVersion the version that the operator has seen; a device that has moved since is skipped
+     * @param permitInDoubt the permit of a breaker's {@code commandInDoubt}, without which that breaker is not released
      */
     @SinceLevel(2)
     record ReleaseSwitches(
@@ -327,8 +328,18 @@ public sealed interface Request {
             List<String> devices,
             boolean withdraw,
             @Nullable Long networkVersion,
-            String justification)
+            String justification,
+            @SinceLevel(5) @Nullable String permitInDoubt)
             implements Request {
         public static final int MAX_DEVICE_COUNT = 500;
+
+        public ReleaseSwitches(
+                @Nullable String requestId,
+                List<String> devices,
+                boolean withdraw,
+                @Nullable Long networkVersion,
+                String justification) {
+            this(requestId, devices, withdraw, networkVersion, justification, null);
+        }
     }
 }

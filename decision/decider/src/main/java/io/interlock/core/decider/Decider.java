@@ -23,7 +23,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.telemetry.StreamFilter;
 import io.interlock.core.telemetry.StreamMerger;
 import io.interlock.core.telemetry.TelemetryFilter;
@@ -138,8 +138,8 @@ public final class Decider {
         }
         emitUnconverted(FormatConverter.convertToLevel(
                 new EntryContent.Upgrade(supportedLevel, previousLevel), supportedLevel));
-        if (previousLevel < OrderTable.EVENT_LEVEL) {
-            ReleaseDecider.repeatRestoreWithdrawal(state, archive).ifPresent(this::emitEntry);
+        if (previousLevel == Supervision.FORMAT_LEVEL) {
+            ReleaseDecider.createUpgradeWithdrawal(state, archive).ifPresent(this::emitEntry);
         }
     }
 

@@ -36,15 +36,20 @@ class OpeningInDoubtTest extends AbstractOrderTest {
     }
 
     @Test
-    void releasesTheBreakerOnlyByARequestOfItsOwn() {
-        openAndReportLate();
+    void releasesTheBreakerOnlyByARequestThatNamesTheCommand() {
+        Decision decision = openAndReportLate();
         interlock.changePoint("Q2", PointValue.OPEN);
 
         SwitchRelease bulk = releaseSwitches("Q1", "Q2");
 
         assertThat(bulk.devices()).containsExactly("Q2");
         assertThat(bulk.skipped()).containsExactly("Q1");
-        assertThat(releaseSwitches("Q1").devices()).containsExactly("Q1");
+        assertThat(releaseSwitches("Q1").skipped())
+                .as("an old client's release of the only trip")
+                .containsExactly("Q1");
+        interlock.submitRequest(
+                "bob", new Request.ReleaseSwitches(null, List.of("Q1"), false, null, "patrolled", decision.permitId()));
+        assertThat(findOpenSwitch("Q1").releasedBy()).isEqualTo("bob");
     }
 
     @Test

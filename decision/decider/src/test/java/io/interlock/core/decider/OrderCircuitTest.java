@@ -19,7 +19,6 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
-import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -551,7 +550,7 @@ class OrderCircuitTest extends AbstractOrderTest {
     }
 
     @Test
-    void forgetsAWithdrawalThatALeaderOfFormatLevel2HasAccepted() {
+    void restoresAWithdrawalThatALeaderOfFormatLevel2HasAccepted() {
         interlock = createInterlock(2);
         interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
         submitRelease("Q1", false, null);
@@ -565,8 +564,7 @@ class OrderCircuitTest extends AbstractOrderTest {
                 .getState()
                 .findOpenSwitch(interlock.getState().getModel().getPoints().requireIndex("Q1"));
         assertThat(opening.isUnreleasedTrip()).isTrue();
-        KnownBugs.expectFailure(
-                "operations-5", () -> assertThat(opening.withdrawal()).isNotNull());
+        assertThat(opening.withdrawal()).isNotNull();
     }
 
     @Test

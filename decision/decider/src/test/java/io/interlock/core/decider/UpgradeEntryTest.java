@@ -22,7 +22,6 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,7 +81,7 @@ class UpgradeEntryTest {
                                 new SwitchRelease(SwitchRelease.RESTORE_USER, true, List.of("Q0"), List.of())),
                         null));
         if (isReleased) {
-            interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
+            releaseBreaker(interlock);
         }
         interlock.reloadFollower();
 
@@ -92,9 +91,10 @@ class UpgradeEntryTest {
     }
 
     @Test
-    void withdrawsNothingForARestoreThatALeaderOfFormatLevel2HasLogged() {
+    void withdrawsAfterARestoreThatALeaderOfFormatLevel2HasLogged() {
         TestInterlock interlock = createCluster(2);
         interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
+        releaseBreaker(interlock);
         createClosingOrder(interlock);
         interlock.getDecider().decideReport(new EntryContent.Restore(2, "test"));
 
@@ -102,20 +102,22 @@ class UpgradeEntryTest {
 
         OpenSwitch opening = interlock.getState().findOpenSwitch(0);
         assertThat(opening).isNotNull();
-        KnownBugs.expectFailure(
-                "operations-5", () -> assertThat(opening.withdrawal()).isNotNull());
+        assertThat(opening.withdrawal()).isNotNull();
     }
 
     @Test
-    void withdrawsNothingForAnOrderThatWasCreatedAfterTheRestore() {
+    void keepsAReleaseOfFormatLevel2ThatNoOrderUses() {
         TestInterlock interlock = createCluster(2);
         interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
-        createClosingOrder(interlock);
+        releaseBreaker(interlock);
 
         interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
 
         assertThat(interlock.getState().findOpenSwitch(0).withdrawal()).isNull();
+    }
+
+    private static void releaseBreaker(TestInterlock interlock) {
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("Q0"), false, null, "checked"));
     }
 
     private TestInterlock createCluster(int formatLevel) {

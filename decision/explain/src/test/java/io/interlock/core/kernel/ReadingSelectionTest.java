@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.explain.oracle.Scenario;
+import io.interlock.core.kernel.logic.Domain;
+import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.RecentTrips;
@@ -20,6 +24,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import org.junit.jupiter.api.Test;
@@ -60,6 +65,53 @@ class ReadingSelectionTest {
         Facts selected = new Obligation(permit, movement, category, 0).selectReadings(new Facts(state));
 
         assertThat(selected.hasAnyFlag(breaker, Status.UNKNOWN)).isEqualTo(expected);
+    }
+
+    /** D switches no charging current only while V reads LIVE. The tripped breaker X is outside that proof's support. */
+    @Test
+    void watchesNoProofThatNeedsALiveSensorAfterTheFirstTrip() {
+        Scenario line = new Scenario(new TestNetworkBuilder()
+                .addSensor("U", "a")
+                .addDisconnector("D", "a", "b", Position.CLOSED)
+                .addLine("L", "b", "c")
+                .addSensor("V", "c")
+                .addBreaker("X", "x", "y", Position.OPEN)
+                .buildDefinition());
+        ReasonCode.CHECKED_CODES.stream()
+                .filter(ReasonCode::isRule)
+                .forEach(rule -> line.setMode(rule, RuleMode.DO_NOT_CHECK));
+        line.setMode(ReasonCode.DISCONNECTOR_CHARGING, RuleMode.LOCKED)
+                .setReading("U", Reading.LIVE)
+                .setReading("V", Reading.LIVE)
+                .addPermit(TestCommand.openDevice("D"), Phase.DISPATCHED);
+        TopologyState lineState = line.getState();
+        PermitIndex index = new PermitIndex(lineState, line.getModes(), new SweepingSupportCache(lineState));
+        ClaimChecker checker = new ClaimChecker(
+                new ProofSearch(lineState.getWorkspace(), Integer.MAX_VALUE),
+                new Traversal(line.getModel(), new WorkMeter()));
+        index.applyChanges(checker);
+        assertThat(index.getUnprovenGroups().size()).isZero();
+
+        lineState
+                .getRecentTrips()
+                .addTrip(new RecentTrips.Trip(line.getModel().getPoints().requireIndex("X"), line.getVersion() + 1));
+        index.applyChanges(checker);
+
+        assertThat(index.getUnprovenGroups().keySet().toIntArray())
+                .containsExactly(line.getModel().getPoints().requireIndex("D"));
+    }
+
+    @Test
+    void listsATravelingDisconnectorThatOnlyARecloseCanLoad() {
+        scenario.addPermit(TestCommand.openDevice("D"), Phase.DISPATCHED)
+                .setReading("D", Reading.INTERMEDIATE)
+                .recordTrip("Q0");
+        Domain domain = new Domain(Frame.CONDUCTING, 0, Feature.TRAVELING_DISCONNECTOR, Feature.NONE);
+        Facts facts = new Facts(state).withTripsAfter(Long.MIN_VALUE);
+
+        assertThat(domain.listAllTravelingDisconnectors(facts, new Traversal(model, new WorkMeter()))
+                        .toIntArray())
+                .containsExactly(model.getPoints().requireIndex("D"));
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.client.ApiException;
 import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.Request;
@@ -15,6 +16,7 @@ import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,8 @@ public final class TripsCommand extends ClientCommand {
         }
         return runWithSession(session -> {
             if (devices != null) {
-                return submitReleases(session, getSwitchIds(devices), false, null, justification.text);
+                List<String> ids = getSwitchIds(devices);
+                return submitReleases(session, ids, false, null, justification.text, findPermitInDoubt(session, ids));
             }
             User user = session.getUser().join();
             OpenSwitchList list =
@@ -93,7 +96,7 @@ public final class TripsCommand extends ClientCommand {
                     .map(OpenSwitch::device)
                     .toList();
             try {
-                return submitReleases(session, tripped, false, list.networkVersion(), justification.text);
+                return submitReleases(session, tripped, false, list.networkVersion(), justification.text, null);
             } catch (CompletionException e) {
                 if (e.getCause() instanceof ApiException error && isRequestIdConflict(error)) {
                     return reportEarlierAttempt(tripped);
@@ -101,6 +104,19 @@ public final class TripsCommand extends ClientCommand {
                 throw e;
             }
         });
+    }
+
+    /** Returns the permit that may have opened the only one of {@code devices}, or null. */
+    private static @Nullable String findPermitInDoubt(Session session, List<String> devices) {
+        return devices.size() > 1
+                ? null
+                : session.getSupervision().listOpenSwitches(null).join().switches().stream()
+                        .filter(open -> devices.contains(open.device()))
+                        .map(OpenSwitch::commandInDoubt)
+                        .filter(Objects::nonNull)
+                        .map(Movement.CommandInDoubt::permitId)
+                        .findFirst()
+                        .orElse(null);
     }
 
     private static boolean isRequestIdConflict(ApiException error) {
@@ -121,7 +137,7 @@ public final class TripsCommand extends ClientCommand {
             @Parameters(paramLabel = "DEVICE", arity = "1..*") List<String> devices,
             @Mixin Justification justification) {
         return runWithSession(
-                session -> submitReleases(session, getSwitchIds(devices), true, null, justification.text));
+                session -> submitReleases(session, getSwitchIds(devices), true, null, justification.text, null));
     }
 
     private List<String> getSwitchIds(List<String> devices) {
@@ -135,14 +151,15 @@ public final class TripsCommand extends ClientCommand {
             List<String> devices,
             boolean withdraw,
             @Nullable Long networkVersion,
-            String justification) {
+            String justification,
+            @Nullable String permitInDoubt) {
         List<SwitchRelease> releases = new ArrayList<>();
         for (int start = 0; start < devices.size(); start += Request.ReleaseSwitches.MAX_DEVICE_COUNT) {
             List<String> batch =
                     devices.subList(start, Math.min(devices.size(), start + Request.ReleaseSwitches.MAX_DEVICE_COUNT));
             releases.add(session.getSupervision()
                     .releaseSwitches(new Request.ReleaseSwitches(
-                            createRequestId(), batch, withdraw, networkVersion, justification))
+                            createRequestId(), batch, withdraw, networkVersion, justification, permitInDoubt))
                     .join());
         }
         List<String> skipped =

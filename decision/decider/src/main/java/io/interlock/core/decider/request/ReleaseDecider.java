@@ -42,15 +42,24 @@ public final class ReleaseDecider {
                 .filter(device -> needsWithdrawal(state, device, pendingCloses))
                 .mapToObj(model.getPoints()::getId)
                 .toList();
-        return createWithdrawal(devices);
+        return createWithdrawal(devices, SwitchRelease.RESTORE_USER, "A later trip may be lost");
     }
 
     /**
-     * Returns the entry that follows the upgrade from a format level that stores no withdrawal, if the last restore logged one
-     * at that level.
+     * Returns the entry that follows the upgrade from format level 2, if it needs one. At that level a withdrawal only ended the
+     * release, so any open switch without one may be withdrawn. A restore may also have hidden the trip of a breaker that an order has yet to close.
      */
-    public static Optional<EntryContent.Answer> repeatRestoreWithdrawal(InterlockState state, ArchiveLookup archive) {
-        return createWithdrawal(listArchivedWithdrawals(state, archive));
+    public static Optional<EntryContent.Answer> createUpgradeWithdrawal(InterlockState state, ArchiveLookup archive) {
+        Set<String> pendingCloses = findPendingCloses(state);
+        GridModel model = state.getModel();
+        Set<String> devices = new LinkedHashSet<>(listArchivedWithdrawals(state, archive));
+        IntStream.range(0, model.getSwitchCount())
+                .filter(device -> needsWithdrawal(state, device, pendingCloses)
+                        || (state.findOpenSwitch(device) != null
+                                && !OpenSwitches.hasRelease(state.getSupervision(), device)))
+                .mapToObj(model.getPoints()::getId)
+                .forEach(devices::add);
+        return createWithdrawal(List.copyOf(devices), SwitchRelease.UPGRADE_USER, "Release 2.0.0 stored no withdrawal");
     }
 
     /** Lists the switches of the last restore's archived withdrawal that have neither moved nor been released since. */
@@ -77,11 +86,10 @@ public final class ReleaseDecider {
                 && OrderRules.findRestriction(state, device) == null;
     }
 
-    private static Optional<EntryContent.Answer> createWithdrawal(List<String> devices) {
-        Request request = new Request.ReleaseSwitches(null, devices, true, null, "A later trip may be lost");
-        Receipt receipt = new Receipt(
-                new Submission(SwitchRelease.RESTORE_USER, request),
-                new SwitchRelease(SwitchRelease.RESTORE_USER, true, devices, List.of()));
+    private static Optional<EntryContent.Answer> createWithdrawal(
+            List<String> devices, String user, String justification) {
+        Request request = new Request.ReleaseSwitches(null, devices, true, null, justification);
+        Receipt receipt = new Receipt(new Submission(user, request), new SwitchRelease(user, true, devices, List.of()));
         return devices.isEmpty() ? Optional.empty() : Optional.of(new EntryContent.Answer(receipt, null));
     }
 
@@ -103,6 +111,9 @@ public final class ReleaseDecider {
 
     static SwitchRelease releaseSwitches(InterlockState state, User user, Request.ReleaseSwitches request) {
         DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);
+        if (request.permitInDoubt() != null) {
+            DecisionContext.validateText("permitInDoubt", request.permitInDoubt(), DecisionContext.MAX_TEXT_LENGTH);
+        }
         int count = request.devices().size();
         if (count == 0 || count > Request.ReleaseSwitches.MAX_DEVICE_COUNT) {
             throw RejectedException.createInvalid("The release names %d devices; expected 1 to %d"
@@ -112,8 +123,7 @@ public final class ReleaseDecider {
         GridModel model = state.getModel();
         List<String> accepted = new ArrayList<>();
         List<String> skipped = new ArrayList<>();
-        Set<String> ids = new LinkedHashSet<>(request.devices());
-        for (String id : ids) {
+        for (String id : new LinkedHashSet<>(request.devices())) {
             int device = model.getPoints().findIndex(id);
             if (device == IdIndex.ABSENT || !model.isSwitch(device)) {
                 throw RejectedException.createNotFound("switch", id);
@@ -128,8 +138,10 @@ public final class ReleaseDecider {
                     && (movement == null || movement.networkVersion() <= seenVersion)
                     && (request.withdraw() || state.getOrders().getMark(id).withdrawalVersion() <= seenVersion);
             // An operator may have opened that breaker on purpose, so it needs a decision of its own.
-            boolean needsOwnRelease =
-                    !request.withdraw() && ids.size() > 1 && movement != null && movement.commandInDoubt() != null;
+            boolean needsOwnRelease = !request.withdraw()
+                    && movement != null
+                    && movement.commandInDoubt() != null
+                    && !movement.commandInDoubt().permitId().equals(request.permitInDoubt());
             (isCurrent && !needsOwnRelease ? accepted : skipped).add(id);
         }
         return new SwitchRelease(user.name(), request.withdraw(), List.copyOf(accepted), List.copyOf(skipped));

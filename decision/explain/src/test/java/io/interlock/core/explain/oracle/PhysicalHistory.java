@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * The sequence follows one order of movements, but after each dispatch every order is judged.
  *
  * <p>A seed from {@link RandomScenario#FIRST_STORM_SEED} on adds trips, recloses, overdue commands, overrides and a sensor
- * that always reads dead. One from {@link RandomScenario#FIRST_FOLLOWING_SEED} on adds grid-following sources, and a clock of whole
+ * that always reads dead, or always live. One from {@link RandomScenario#FIRST_FOLLOWING_SEED} on adds grid-following sources, and a clock of whole
  * seconds: every point is reported within 2 s, and a source without the grid or a load runs for up to 2 s.
  */
 public final class PhysicalHistory {
@@ -101,6 +101,7 @@ public final class PhysicalHistory {
     private int second;
     private final boolean isStorm;
     private final int failedSensor;
+    private final boolean isStuckAtLive;
     private OraclePhysics grid;
     private boolean isEnded;
     private int concurrentDispatchCount;
@@ -124,6 +125,7 @@ public final class PhysicalHistory {
         grid = new OraclePhysics(definition, stuckDisconnector);
         isStorm = RandomScenario.isStormSeed(seed);
         failedSensor = isStorm ? model.getSwitchCount() + random.nextInt(6) : IdIndex.ABSENT;
+        isStuckAtLive = seed / 2 % 3 == 0;
         OPTIONAL_RULES.stream()
                 .filter(rule -> random.nextInt(4) > 0)
                 .forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
@@ -389,6 +391,7 @@ public final class PhysicalHistory {
         }
         // A sensor that wrongly reads dead hides a running source.
         if (model.hasFollowingSources()
+                && !isStuckAtLive
                 && failedSensor != IdIndex.ABSENT
                 && failedSensor < model.getPoints().size()) {
             found.remove(Accident.OUT_OF_PHASE_CLOSE);
@@ -516,9 +519,10 @@ public final class PhysicalHistory {
         if (operableSwitches.stream().anyMatch(device -> device.id().equals(id))) {
             return grid.isClosed(id) ? Reading.CLOSED : Reading.OPEN;
         }
-        return point != failedSensor && grid.isLive(model.getNodes().getId(model.getNode1(point)))
-                ? Reading.LIVE
-                : Reading.DEAD;
+        boolean readsLive = point == failedSensor
+                ? isStuckAtLive
+                : grid.isLive(model.getNodes().getId(model.getNode1(point)));
+        return readsLive ? Reading.LIVE : Reading.DEAD;
     }
 
     private void applyToAny(List<TestCommand> commands, Consumer<TestCommand> action) {

@@ -117,7 +117,9 @@ record NameFilters(
             String key = NameKeys.normalizeName(text);
             return state.findUser(text) != null
                     ? text
-                    : Stream.concat(state.getUsers().stream().map(User::name), Stream.of(SwitchRelease.RESTORE_USER))
+                    : Stream.concat(
+                                    state.getUsers().stream().map(User::name),
+                                    Stream.of(SwitchRelease.RESTORE_USER, SwitchRelease.UPGRADE_USER))
                             .filter(name -> NameKeys.normalizeName(name).equals(key))
                             .reduce((first, second) -> {
                                 throw RejectedException.createInvalid("User '%s' is ambiguous: it matches '%s' and '%s'"
