@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * Times the whole-grid supply plan after each seed's storm, runs it, and compares the result with an independent search.
- * Arguments: a station count or model file, the first seed and the seed count. Any refusal or accident ends the run.
+ * Arguments: a station count or model file, the first seed and the seed count. Any refusal or accident ends the run. {@code -Dblackout=true} omits the damaged lines, tags, unknown readings and silent stations.
  */
 public final class SupplyPlanBenchmark {
     private static final double MIN_RESTORED_PERCENT = 99;
@@ -22,9 +22,9 @@ public final class SupplyPlanBenchmark {
         int missedCount = 0;
         double worstPercent = 100;
         System.out.println(
-                "seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  lost  restored %");
+                "seed  plan ms  orders  steps  overrides  longest chain  restorable  missed 1st  missed  lost  restored %");
         for (long seed = firstSeed; seed < firstSeed + Long.parseLong(args[2]); seed++) {
-            RestorationTrial trial = new RestorationTrial(model, seed);
+            RestorationTrial trial = new RestorationTrial(model, seed, !Boolean.getBoolean("blackout"));
             long startNs = System.nanoTime();
             SupplyPlan plan = trial.createPlan();
             double durationMs = (System.nanoTime() - startNs) / 1e6;
@@ -34,14 +34,15 @@ public final class SupplyPlanBenchmark {
             restorableCount += result.restorableCount();
             missedCount += result.missedCount();
             System.out.printf(
-                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %5d %11.2f%n",
+                    "%4d %8.0f %7d %6d %10d %14d %11d %11d %7d %5d %11.2f%n",
                     seed,
                     durationMs,
                     plan.orders().size(),
                     plan.orders().stream()
                             .mapToInt(order -> order.steps().size())
                             .sum(),
-                    countStepsOfLongestChain(plan),
+                    plan.orders().stream().mapToInt(order -> order.overrides().size()).sum(),
+countStepsOfLongestChain(plan),
                     result.restorableCount(),
                     result.missedByFirstPlanCount(),
                     result.missedCount(),

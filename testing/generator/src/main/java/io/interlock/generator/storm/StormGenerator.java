@@ -50,8 +50,8 @@ final class StormGenerator {
         outages = new Outages(model, physics, breaker -> moveDevice(breaker, false, trippedBreakers));
     }
 
-    Storm generateStorm(int silentPercent) {
-        pickFraction(model.lines(), DAMAGED_LINE_FRACTION).forEach(this::isolateAndEarthLine);
+    Storm generateStorm(int silentPercent, boolean hasDamage) {
+pickFraction(model.lines(), hasDamage ? DAMAGED_LINE_FRACTION : 0).forEach(this::isolateAndEarthLine);
         outages.blackOutRegion(random);
         outages.splitGrid(random);
         tripDeadBreakers();
