@@ -30,3 +30,26 @@ rows for conflicts. It needs its own conflict condition, because a permitted mov
   `-Dseeds.followingFactor=N` multiplies these seeds in each property test.
 - **Physical histories:** 3,000 with inverters that run on and sustain islands had no accident, except out-of-phase closes behind a sensor that is stuck at dead.
   Planted defects that ignore the rule, or the recent movements, cause accidents.
+- **Against the executable specification** in Python: 3,120 cases with such sources had the oracle's codes, except for two openings onto a shunt, which that specification
+  takes for a customer. The evaluator refused 6 of them needlessly.
+
+## The French grid
+
+The import marks 4,599 of its 5,670 sources. The overlay adds sensors at lines and busbars, earthing switches at lines, the fictitious disconnectors and synchro-checks at sources.
+The blackouts leave the breakers of those sources closed. Each step is checked by the service and by the physics.
+
+    scripts/benchmark -Dblackout=true io.interlock.benchmarks.planning.SupplyPlanBenchmark french.json 1 3
+
+| Model | Event | Seeds | Restorable loads | Restored | Steps a plan | Overrides | Accidents |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| Without the overlay, so without sensors | blackout | 3 | 10,088 | 100% | 9,505 | 0 | 0 |
+| With it | blackout | 3 | 10,088 | 100% | 9,609 | 0 | 0 |
+| Without | and 5% of the lines earthed | 2 | 7,047 | 98.95% | 9,855 | 1 | 0 |
+| With | the same | 2 | 7,573 | 99.74% | 10,798 | 2 | 0 |
+
+Most loads missed in the last two rows have their standby supply behind a disconnector, as [before](supply-plans.md).
+In seed 1 of the last row, the overview showed all 3,009 dark stations as dark. Without sensors, it shows those that such a source reaches as unknown.
+A portable earth was refused at each of 300 stopped sources.
+
+**A step that must wait.** In a full storm, a source's breaker could not be opened, so the plan disconnected its load instead. The next close was refused, because that opening
+was recent. A study has no clock, so the manual and the refusal tell the operator to wait 3 s, and the benchmark does.

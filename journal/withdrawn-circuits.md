@@ -27,6 +27,10 @@ and of a quarter of the other open switches, and every 50th tripped breaker is w
 | 420 | storm, 50% silent | 68 | 12,016 | 35,553 | 2,138 | 779 | 1,499 |
 | 4,200 | storm, 50% silent | 66 | 1,049 | 200,338 | 130 | 990 | 2,803 |
 
+**Histories.** `WithdrawnCircuitHistoryTest` switches at random around a withdrawn line, with overlapping, overdue and synchronizing commands, late reports and bad readings.
+None of 149 histories energized it; without the rule, 6 of 10 did. Seed 93 ended at an assertion of the fixture: a copy of the state named another of
+two permits that both explain a `PERMIT_CONFLICT`. The verdicts were equal.
+
 ## Large regions
 
 **Problem.** `scripts/hard-traffic large reclosing` failed 79% of its requests, with decisions of up to 552 ms. We had suspected the kernel: dispatched permits, a cold

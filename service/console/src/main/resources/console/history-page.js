@@ -4,7 +4,7 @@ import { downloadFile } from "./api.js";
 import { findStationObstacle } from "./authority.js";
 import { createBadge, createButton, createElement, createTabs, formatTime } from "./dom.js";
 import { COMMAND_COLUMNS, createCursorTable, createTablePage } from "./live-table.js";
-import { TIME_FILTERS } from "./local-time.js";
+import { listCsvParameters, TIME_FILTERS } from "./local-time.js";
 import { createOverrideButton } from "./override-actions.js";
 import { createFilterQuery, createFilters } from "./page-parts.js";
 import { linkReferences } from "./reasons.js";
@@ -64,11 +64,9 @@ export function createHistoryPage({ parameters }) {
     : createCursorTable("Movements", MOVEMENT_COLUMNS, "/v1/movements", (page) => page.movements, createQuery);
 
   function createExportButton(label, format) {
+    const options = [["format", format], ...(format === "csv" ? listCsvParameters() : [])];
     return createButton(label, () =>
-      downloadFile(
-        `/v1/decision-export?${new URLSearchParams([...createQuery(), ["format", format]])}`,
-        `decisions.${format}`,
-      ),
+      downloadFile(`/v1/decision-export?${new URLSearchParams([...createQuery(), ...options])}`, `decisions.${format}`),
     );
   }
 

@@ -3,7 +3,7 @@
 import { downloadFile } from "./api.js";
 import { createBadge, createButton, createElement, createLongList, formatConstant, formatTime } from "./dom.js";
 import { createCursorTable, createTablePage } from "./live-table.js";
-import { TIME_FILTERS } from "./local-time.js";
+import { listCsvParameters, TIME_FILTERS } from "./local-time.js";
 import { createFilterQuery, createFilters, createPageLink } from "./page-parts.js";
 import { getStationName } from "./station-names.js";
 
@@ -26,7 +26,7 @@ const FILTERS = [
     label: "Kind",
     options: Object.fromEntries([["", "any"], ...KINDS.map((kind) => [kind, formatConstant(kind)])]),
   },
-  { name: "event", label: "Event", placeholder: "e.g. refused" },
+  { name: "event", label: "Event", placeholder: "e.g. tripped, refused" },
   { name: "station", label: "Station" },
   { name: "device", label: "Device or line" },
   { name: "user", label: "User" },
@@ -57,20 +57,11 @@ const COLUMNS = {
   Record: (record) => createElement("p", { title: record.id }, record.text),
 };
 
-/** A spreadsheet expects semicolons where the decimal separator is a comma. */
-function selectDelimiter() {
-  return (1.5).toLocaleString().includes(",") ? "semicolon" : "comma";
-}
-
 export function createJournalPage({ parameters }) {
   const createQuery = () => createFilterQuery(FILTERS, parameters);
   const table = createCursorTable("Journal", COLUMNS, "/v1/journal", (page) => page.records, createQuery);
   function exportJournal() {
-    const query = new URLSearchParams([
-      ...createQuery(),
-      ["timeZone", Intl.DateTimeFormat().resolvedOptions().timeZone],
-      ["delimiter", selectDelimiter()],
-    ]);
+    const query = new URLSearchParams([...createQuery(), ...listCsvParameters()]);
     return downloadFile(`/v1/journal-export?${query}`, "journal.csv");
   }
   const filters = createFilters(FILTERS, parameters, table.showFirstPage, "change");

@@ -23,6 +23,14 @@ export function parseLocalTime(text, isEnd = false) {
   return result.setHours(hours, minutes, seconds) + (isEnd && time[3] ? 1000 : 0);
 }
 
+/** Returns the query parameters of a CSV export. A spreadsheet expects semicolons where the decimal separator is a comma. */
+export function listCsvParameters() {
+  return [
+    ["timeZone", Intl.DateTimeFormat().resolvedOptions().timeZone],
+    ["delimiter", (1.5).toLocaleString().includes(",") ? "semicolon" : "comma"],
+  ];
+}
+
 function createTimeFilter(name, label, isEnd) {
   return { name, label, ...TIME_INPUT_ATTRIBUTES, parse: (text) => new Date(parseLocalTime(text, isEnd)).toJSON() };
 }

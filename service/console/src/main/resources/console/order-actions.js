@@ -101,19 +101,30 @@ function createCancelButton(run, label, fields) {
   });
 }
 
+/** After a rejection, the dialog shows the current causes, which the next confirmation resolves. */
 function openResumeDialog(run) {
-  const rows = run.listRows().filter(({ interruption }) => interruption && !interruption.resolvedBy);
-  const causes = createLongList(
-    rows.map(({ number, interruption }) => `Step ${number}: ${interruption.message}`),
-    Infinity,
-  );
-  const expectedInterruptions = rows.map(({ number, interruption }) => ({
-    step: number,
-    wallTimeMs: interruption.wallTimeMs,
-  }));
-  openDialog(`Resume: ${run.order.title}`, [causes, JUSTIFICATION_FIELD], "Resume", ({ justification }) =>
-    submitOrderRequest(run, "POST", "/resume", { justification, ...createPrecondition({ expectedInterruptions }) }),
-  );
+  const causes = createElement("div");
+  let expectedInterruptions = [];
+  function showCauses({ steps }) {
+    const rows = steps
+      .map(({ interruption }, index) => ({ ...interruption, step: index + 1 }))
+      .filter(({ message, resolvedBy }) => message && !resolvedBy);
+    const texts = rows.map(({ step, message }) => `Step ${step}: ${message}`);
+    causes.replaceChildren(createLongList(texts, Infinity));
+    expectedInterruptions = rows.map(({ step, wallTimeMs }) => ({ step, wallTimeMs }));
+  }
+  showCauses(run.order);
+  openDialog(`Resume: ${run.order.title}`, [causes, JUSTIFICATION_FIELD], "Resume", async ({ justification }) => {
+    try {
+      const body = { justification, ...createPrecondition({ expectedInterruptions }) };
+      await submitOrderRequest(run, "POST", "/resume", body);
+    } catch (error) {
+      if (error.status === 409) {
+        showCauses(await getResource(run.path));
+      }
+      throw error;
+    }
+  });
 }
 
 export function createApprovalActions(run) {

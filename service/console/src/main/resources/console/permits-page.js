@@ -40,7 +40,15 @@ async function openDispatchDialog(permit) {
   const issue = await getResource(encodePath`/v1/decisions/${permit.decisionId}`);
   const details = createElement("div", {}, createReasons(issue), createBasis(issue));
   openDialog(`Dispatch: ${describeCommand(permit)}`, [details], "Dispatch", async () => {
-    requirePermitted(await submitRequest("POST", encodePath`/v1/permits/${permit.id}/dispatch`));
+    const { device, station, action, synchronize } = permit;
+    const flow = new CommandFlow(
+      { device, station, action, synchronize },
+      () => {},
+      () => details.isConnected,
+    );
+    flow.permit = permit;
+    await flow.dispatchPermit();
+    requirePermitted(flow.decision);
   });
 }
 

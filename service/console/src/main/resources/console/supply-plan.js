@@ -152,7 +152,7 @@ export function createSupplyStudy(parameters) {
         ),
         createPlanNotes("Side effects", plan.sideEffects),
         createPlanNotes("Left undone", plan.undone),
-        createTable("What stays dark", UNSUPPLIED_COLUMNS, dark),
+        createTable("Loads that stay dark", UNSUPPLIED_COLUMNS, dark),
         unknown.length > 0 && createTable("Loads whose supply is unknown", UNSUPPLIED_COLUMNS, unknown),
         candidates.size > 0 && releases.element,
       ];

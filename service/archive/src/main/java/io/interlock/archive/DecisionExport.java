@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 public enum DecisionExport {
     JSONL {
         @Override
-        String formatHeader() {
+        String formatHeader(CsvStyle style) {
             return "";
         }
 
         @Override
-        String formatDecision(Decision decision, @Nullable Permit permit, String hash) {
+        String formatDecision(Decision decision, @Nullable Permit permit, String hash, CsvStyle style) {
             ObjectNode line = Json.getMapper().valueToTree(decision);
             return line.put(
                                     "permitState",
@@ -37,9 +38,9 @@ public enum DecisionExport {
     CSV {
         // The byte order mark makes spreadsheets read the file as UTF-8.
         @Override
-        String formatHeader() {
+        String formatHeader(CsvStyle style) {
             return "\uFEFF"
-                    + CsvRows.formatRow(
+                    + style.formatRow(
                             "decisionId",
                             "time",
                             "networkVersion",
@@ -60,10 +61,10 @@ public enum DecisionExport {
         }
 
         @Override
-        String formatDecision(Decision decision, @Nullable Permit permit, String hash) {
-            return CsvRows.formatRow(
+        String formatDecision(Decision decision, @Nullable Permit permit, String hash, CsvStyle style) {
+            return style.formatRow(
                     decision.decisionId(),
-                    Instant.ofEpochMilli(decision.wallTimeMs()),
+                    style.formatTime(decision.wallTimeMs()),
                     decision.networkVersion(),
                     decision.user(),
                     decision.requestId(),
@@ -84,13 +85,32 @@ public enum DecisionExport {
         }
     };
 
-    abstract String formatHeader();
+    /** Without a {@code timeZone}, times are ISO 8601 in UTC. With one, they are local, as a spreadsheet parses them. */
+    public record CsvStyle(@Nullable ZoneId timeZone, boolean usesSemicolon) {
+        public static final CsvStyle DEFAULT = new CsvStyle(null, false);
 
-    abstract String formatDecision(Decision decision, @Nullable Permit permit, String hash);
+        private String formatTime(long wallTimeMs) {
+            Instant time = Instant.ofEpochMilli(wallTimeMs);
+            return timeZone == null ? time.toString() : JournalCsv.TIME_FORMAT.format(time.atZone(timeZone));
+        }
+
+        private String formatRow(@Nullable Object... cells) {
+            return usesSemicolon ? CsvRows.formatSemicolonRow(cells) : CsvRows.formatRow(cells);
+        }
+    }
+
+    abstract String formatHeader(CsvStyle style);
+
+    abstract String formatDecision(Decision decision, @Nullable Permit permit, String hash, CsvStyle style);
 
     /** Writes every page of {@code query} to {@code output}, holding one page in memory. */
     public void writeDecisions(Archive archive, DecisionQuery query, OutputStream output) throws IOException {
-        output.write(formatHeader().getBytes(StandardCharsets.UTF_8));
+        writeDecisions(archive, query, CsvStyle.DEFAULT, output);
+    }
+
+    public void writeDecisions(Archive archive, DecisionQuery query, CsvStyle style, OutputStream output)
+            throws IOException {
+        output.write(formatHeader(style).getBytes(StandardCharsets.UTF_8));
         for (DecisionQuery next = query; next != null; ) {
             DecisionPage page = archive.searchDecisions(next);
             for (Decision decision : page.decisions()) {
@@ -99,7 +119,7 @@ public enum DecisionExport {
                         : page.currentPermits().get(decision.permitId());
                 String hash = Objects.requireNonNull(archive.findLastChange(decision.decisionId()))
                         .formatHash();
-                output.write(formatDecision(decision, permit, hash).getBytes(StandardCharsets.UTF_8));
+                output.write(formatDecision(decision, permit, hash, style).getBytes(StandardCharsets.UTF_8));
             }
             next = page.nextCursor() == null ? null : query.withCursor(page.nextCursor());
         }

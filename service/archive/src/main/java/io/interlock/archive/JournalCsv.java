@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record JournalCsv(ZoneId timeZone, boolean usesSemicolon) {
     /** Excel would show a time with fractions as minutes and seconds only, so the milliseconds have their own column. */
-    private static final DateTimeFormatter TIME_FORMAT =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss", Locale.ROOT);
+    static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss", Locale.ROOT);
 
     private static final DateTimeFormatter OFFSET_FORMAT = DateTimeFormatter.ofPattern("'UTC'xxx", Locale.ROOT);
 

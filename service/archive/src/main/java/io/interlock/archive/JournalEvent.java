@@ -40,6 +40,8 @@ enum JournalEvent {
     SUSPENSION_ENDED,
     TOKEN_ISSUED,
     TOKEN_REVOKED,
+    /** Only a filter, for the movements with which a breaker opened without a command. */
+    TRIPPED,
     VERIFIED,
     WITHDRAWN;
 

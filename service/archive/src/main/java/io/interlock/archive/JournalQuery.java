@@ -36,6 +36,9 @@ public record JournalQuery(
 
     public JournalQuery {
         event = event == null ? null : JournalEvent.parseName(event);
+        kinds = kinds.isEmpty() && JournalEvent.TRIPPED.name().equals(event)
+                ? Set.of(JournalRecord.Kind.MOVEMENT)
+                : kinds;
         checkRange("limit", limit, 1, DecisionQuery.MAX_LIMIT);
         if (cursor != null && !cursor.matches("\\d{1,18}-\\d{1,9}")) {
             throw new InvalidInputException("cursor is not the nextCursor of an earlier page");
@@ -62,9 +65,16 @@ public record JournalQuery(
         return kinds.isEmpty() || kinds.contains(kind);
     }
 
+    boolean selectsTrips() {
+        return JournalEvent.TRIPPED.name().equals(event);
+    }
+
+    /** If this query {@link #selectsTrips}, the caller omits the other movements. */
     boolean matchesRecord(JournalRecord record) {
         return includesKind(record.kind())
-                && (event == null || event.equals(record.event()))
+                && (event == null
+                        || event.equals(record.event())
+                        || (selectsTrips() && record.kind() == JournalRecord.Kind.MOVEMENT))
                 && (fromTimeMs == null || record.wallTimeMs() >= fromTimeMs)
                 && (toTimeMs == null || record.wallTimeMs() < toTimeMs)
                 && (station == null || record.stations().contains(station))

@@ -8,7 +8,12 @@ import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Resource;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.IdType;
 import io.interlock.protocol.http.JournalPage;
 import io.interlock.protocol.http.JournalRecord;
@@ -138,9 +143,10 @@ final class JournalSearch {
         ArchiveEntry entry = findEntry(version);
         List<JournalRecord> records = entry == null
                 ? List.of()
-                : listRecords(entry).stream()
-                        .map(record -> addTagEquipment(entry, addOrderEquipment(record)))
-                        .toList();
+                : new JournalRecords(entry, model)
+                        .listRecords(resource -> !query.selectsTrips() || includesTrip(resource)).stream()
+                                .map(record -> addTagEquipment(entry, addOrderEquipment(record)))
+                                .toList();
         for (int index = version == cursorVersion ? cursorIndex : 0; index < records.size(); index++) {
             JournalRecord record = records.get(query.isOldestFirst() ? index : records.size() - 1 - index);
             if (query.matchesRecord(record)) {
@@ -153,6 +159,20 @@ final class JournalSearch {
             }
         }
         return null;
+    }
+
+    /** A switch that the model no longer has may have been a breaker. */
+    private boolean includesTrip(Resource resource) {
+        if (!(resource instanceof Movement movement)) {
+            return false;
+        }
+        int device = model == null ? IdIndex.ABSENT : model.getPoints().findIndex(movement.device());
+        boolean mayBeBreaker = model == null
+                || device == IdIndex.ABSENT
+                || (model.isSwitch(device) && model.getSwitchKind(device) == SwitchKind.BREAKER);
+        return mayBeBreaker
+                && (movement.omittedCount() > 0
+                        || (movement.action() == Action.OPEN && movement.cause() == Movement.Cause.UNCOMMANDED));
     }
 
     private @Nullable ArchiveEntry findEntry(long version) {

@@ -21,6 +21,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -142,6 +144,20 @@ class ArchiveTest {
         assertThat(exportDecisions(DecisionExport.CSV))
                 .contains("\"basis\",\"permitDetail\"", "\"Permitted because", detail);
         assertThat(exportDecisions(DecisionExport.JSONL)).contains("\"permitDetail\":\"" + detail);
+    }
+
+    @Test
+    void exportsLocalTimesWithSemicolons() throws IOException {
+        ZoneOffset zone = ZoneOffset.ofHours(5);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        Instant time = Instant.ofEpochMilli(archive.searchDecisions(DecisionQuery.ALL)
+                .decisions()
+                .getFirst()
+                .wallTimeMs());
+
+        DecisionExport.CSV.writeDecisions(archive, DecisionQuery.ALL, new DecisionExport.CsvStyle(zone, true), output);
+
+        assertThat(output.toString(UTF_8)).contains(";\"%1$tF %1$tT\";".formatted(time.atZone(zone)));
     }
 
     @Test

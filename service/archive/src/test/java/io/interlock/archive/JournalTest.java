@@ -355,6 +355,16 @@ class JournalTest {
     }
 
     @Test
+    void selectsTripsAndNoCommandedOpening() {
+        interlock.executeInField(interlock.requestAndDispatch("B.Q0", Action.OPEN));
+        interlock.changePoint("A.Q0", PointValue.OPEN);
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), createQuery("tripped", null, null)))
+                .flatExtracting(JournalRecord::devices)
+                .containsExactly("A.Q0");
+    }
+
+    @Test
     void readsAnEventAsItIsDisplayedAndRejectsAnUnknownOne() {
         interlock.requestAndDispatch("B.Q0", Action.OPEN);
         interlock.advanceTime(5_000);

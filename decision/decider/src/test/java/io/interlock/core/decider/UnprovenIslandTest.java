@@ -35,7 +35,7 @@ class UnprovenIslandTest {
         Reason reason = refusal.reasons().getFirst();
         assertThat(reason.message())
                 .isEqualTo("Cannot close breaker A at A: no sensor shows that grid-following source F at A has stopped;"
-                        + " disconnect that source first, and wait 3 s, or request an override.");
+                        + " disconnect that source first, or its load 3 s before, or request an override.");
         assertThat(reason.path()).extracting(Reason.PathElement::id).containsExactly("W", "F");
         RuleOverride override = (RuleOverride) interlock.submitRequest(
                 "alice", new Request.RequestOverride(null, refusal.decisionId(), "stopped on site"));

@@ -75,6 +75,7 @@ class WithdrawnCircuitHistoryTest {
                             RuleMode.DO_NOT_CHECK,
                             ReasonCode.NETWORK_SPLIT,
                             RuleMode.DO_NOT_CHECK)));
+            interlock.connectStations();
             physics = new PhysicalGrid(
                     model, device -> model.switches().get(device).normalPosition() == Position.CLOSED);
             ModelDefinition.Branch line = selectElement(model.lines().stream()
@@ -88,6 +89,7 @@ class WithdrawnCircuitHistoryTest {
             List<Integer> breakers = physics.findProtectingBreakers(lineNode);
             breakers.forEach(this::openLocally);
             nearbySwitches.stream().filter(device -> random.nextInt(5) == 0).forEach(this::openLocally);
+            reportSensors();
             interlock.advanceTime(model.equals(generated) ? 0 : 35_000);
             interlock.submitRequest(
                     "bob",
@@ -102,6 +104,7 @@ class WithdrawnCircuitHistoryTest {
                     case 0, 1, 2 -> removeAny(issued, this::dispatchPermit);
                     case 3, 4 -> removeAny(dispatched, this::moveDevice);
                     case 5, 6 -> removeAny(unreported, interlock::executeInField);
+                    case 9 -> reportSensors();
                     case 7 -> toggleQuality(selectElement(nearbySwitches));
                     case 8 -> interlock.advanceTime(random.nextInt(4) == 0 && unreported.isEmpty() ? 12_000 : 0);
                     default -> requestPermit(selectElement(nearbySwitches));
@@ -117,7 +120,12 @@ class WithdrawnCircuitHistoryTest {
                 Decision decision = (Decision) interlock.submitRequest(
                         "alice",
                         new Request.Command(
-                                null, getId(device), isClose ? Action.CLOSE : Action.OPEN, synchronize, null, false));
+                                "command" + interlock.getState().getVersion(),
+                                getId(device),
+                                isClose ? Action.CLOSE : Action.OPEN,
+                                synchronize,
+                                null,
+                                false));
                 if (decision.outcome() != Outcome.REFUSED) {
                     issued.add(decision);
                 }
@@ -137,6 +145,15 @@ class WithdrawnCircuitHistoryTest {
                     command.action() == Action.CLOSE,
                     node -> {});
             unreported.add(command);
+        }
+
+        private void reportSensors() {
+            for (ModelDefinition.VoltageSensor sensor : model.voltageSensors()) {
+                PointValue value = physics.isLive(sensor.node()) ? PointValue.LIVE : PointValue.DEAD;
+                if (interlock.getFieldValue(sensor.id()) != value) {
+                    interlock.changePoint(sensor.id(), value);
+                }
+            }
         }
 
         private void toggleQuality(int device) {

@@ -14,7 +14,7 @@ public final class Remedies {
             case EARTH_BOUNDARY_LOAD -> "have the load isolated on its own side";
             case VOLTAGE_PRESENT -> "isolate its source or, if the sensor has failed, have it taken out of service";
             case UNSYNCHRONIZED_PARALLEL -> "join them by a synchronizing close, or de-energize one";
-            case UNPROVEN_ISLAND -> "disconnect that source first, and wait 3 s";
+            case UNPROVEN_ISLAND -> "disconnect that source first, or its load 3 s before";
             case DISCONNECTOR_UNDER_LOAD ->
                 "open the circuit's breaker first or, for a busbar transfer, close the coupler";
             case DISCONNECTOR_IN_TRAVEL, BYPASS_REMOVAL, POSITION_UNKNOWN, UNDEFINED_AREA ->

@@ -111,12 +111,19 @@ public final class ScheduleChecker {
                     "The schedule has " + steps.size() + " steps; expected 1 to " + Schedule.MAX_STEP_COUNT);
         }
         List<Command> commands = new ArrayList<>();
+        List<String> errors = new ArrayList<>();
         for (ScheduleStep step : steps) {
             try {
                 commands.add(study.resolveCommand(step.device(), step.action(), step.synchronize()));
             } catch (RejectedException e) {
-                throw RejectedException.createInvalid("Step " + (commands.size() + 1) + ": " + e.getMessage());
+                errors.add("Step " + (commands.size() + errors.size() + 1) + ": " + e.getMessage());
             }
+            if (errors.size() > Schedule.MAX_ERROR_COUNT) {
+                break;
+            }
+        }
+        if (!errors.isEmpty()) {
+            throw RejectedException.createInvalid(Schedule.joinErrors(errors));
         }
         return commands;
     }

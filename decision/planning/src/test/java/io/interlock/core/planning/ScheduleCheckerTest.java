@@ -70,6 +70,8 @@ class ScheduleCheckerTest {
     void namesTheStepWithAnUnknownDevice() {
         assertThatThrownBy(() -> checkSteps(createStep("Q8", CLOSE), createStep("Q7", OPEN)))
                 .hasMessage("Step 2: There is no device 'Q7'");
+        assertThatThrownBy(() -> checkSteps(createStep("Q7", CLOSE), createStep("Q77", OPEN)))
+                .hasMessageContainingAll("Step 1:", "Step 2:");
         assertThatThrownBy(this::checkSteps).hasMessageContaining("0 steps");
     }
 

@@ -10,10 +10,12 @@ import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.model.Action;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a switching schedule from JSON, or from CSV with the columns device, action, and optionally synchronize and note. */
@@ -45,10 +47,8 @@ public final class ScheduleFiles {
             throw new InvalidInputException("only a supply plan has orders, so there is no order " + orderNumber);
         }
         if (json == null) {
-            return new Schedule(
-                    ScheduleFooter.removeFooter(CsvTable.parse(content, COLUMNS).rows()).stream()
-                            .map(ScheduleFiles::parseStep)
-                            .toList());
+            return parseRows(
+                    ScheduleFooter.removeFooter(CsvTable.parse(content, COLUMNS).rows()));
         }
         if (json.has("clearsRefusal")) {
             return convertPlan(Json.read(content, Remedy.class).plan());
@@ -80,6 +80,44 @@ public final class ScheduleFiles {
         return new Schedule(steps);
     }
 
+    /** A row with only a note adds it to the next step, or else to the last one. */
+    private static Schedule parseRows(List<CsvTable.Row> rows) {
+        List<ScheduleStep> steps = new ArrayList<>();
+        List<String> notes = new ArrayList<>();
+        List<String> errors = new ArrayList<>();
+        for (CsvTable.Row row : rows) {
+            List<String> rowNotes = NOTE_COLUMNS.stream()
+                    .map(row::get)
+                    .filter(cell -> !cell.isEmpty())
+                    .map(CsvRows::unescapeCell)
+                    .toList();
+            notes.addAll(rowNotes);
+            if (row.cells().stream().filter(cell -> !cell.isEmpty()).count() > rowNotes.size()) {
+                try {
+                    steps.add(addNotes(parseStep(row), notes));
+                } catch (InvalidInputException e) {
+                    errors.add(e.getMessage());
+                }
+                notes.clear();
+            }
+        }
+        if (!errors.isEmpty()) {
+            throw new InvalidInputException(Schedule.joinErrors(errors));
+        }
+        if (!steps.isEmpty()) {
+            steps.add(addNotes(
+                    steps.removeLast(),
+                    notes.stream().map(note -> "Afterwards: " + note).toList()));
+        }
+        return new Schedule(steps);
+    }
+
+    private static ScheduleStep addNotes(ScheduleStep step, List<String> notes) {
+        String note =
+                Stream.concat(Stream.ofNullable(step.note()), notes.stream()).collect(Collectors.joining("; "));
+        return new ScheduleStep(step.device(), step.action(), step.synchronize(), note.isEmpty() ? null : note);
+    }
+
     private static ScheduleStep parseStep(CsvTable.Row row) {
         Action action = switch (row.getRequired("action").toLowerCase(Locale.ROOT)) {
             case "open" -> Action.OPEN;
@@ -87,12 +125,6 @@ public final class ScheduleFiles {
             default -> throw row.createError("action is \"" + row.get("action") + "\", expected OPEN or CLOSE");
         };
         boolean synchronize = SYNCHRONIZE_COLUMNS.stream().anyMatch(row::getBoolean);
-        String note = NOTE_COLUMNS.stream()
-                .map(row::get)
-                .filter(cell -> !cell.isEmpty())
-                .map(CsvRows::unescapeCell)
-                .collect(Collectors.joining("; "));
-        return new ScheduleStep(
-                CsvRows.unescapeCell(row.getRequired("device")), action, synchronize, note.isEmpty() ? null : note);
+        return new ScheduleStep(CsvRows.unescapeCell(row.getRequired("device")), action, synchronize, null);
     }
 }

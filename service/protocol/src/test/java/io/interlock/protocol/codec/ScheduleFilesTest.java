@@ -77,6 +77,20 @@ class ScheduleFilesTest {
     }
 
     @Test
+    void namesEveryInvalidRow() {
+        assertThatThrownBy(() -> parseText("device,action\nQ0,shut\nQ1,open\n,close"))
+                .hasMessageContainingAll("line 2:", "line 4:");
+    }
+
+    @Test
+    void addsARowWithOnlyANoteToItsNeighbor() {
+        assertThat(parseText("device,action,note\n,,Call the crew\nQ0,open,Line 1\nQ1,open\n,,Hand over")
+                        .steps())
+                .extracting(ScheduleStep::note)
+                .containsExactly("Call the crew; Line 1", "Afterwards: Hand over");
+    }
+
+    @Test
     void keepsALastStepWhoseDeviceIsAFooterLabel() {
         assertThat(parseText("device,action\nEnd,open").steps()).hasSize(1);
     }

@@ -41,8 +41,10 @@ public final class SupplyPlanBenchmark {
                     plan.orders().stream()
                             .mapToInt(order -> order.steps().size())
                             .sum(),
-                    plan.orders().stream().mapToInt(order -> order.overrides().size()).sum(),
-countStepsOfLongestChain(plan),
+                    plan.orders().stream()
+                            .mapToInt(order -> order.overrides().size())
+                            .sum(),
+                    countStepsOfLongestChain(plan),
                     result.restorableCount(),
                     result.missedByFirstPlanCount(),
                     result.missedCount(),

@@ -36,12 +36,12 @@ public record Storm(
     public static Storm generate(ModelDefinition model, int silentPercent, long seed) {
         checkRange("the percentage of silent stations", silentPercent, 0, 100);
         return new StormGenerator(model, seed).generateStorm(silentPercent, true);
-}
+    }
 
-/** Returns a storm without damaged lines or silent stations. */
-public static Storm generateBlackout(ModelDefinition model, long seed) {
-return new StormGenerator(model, seed).generateStorm(0, false);
-}
+    /** Returns a storm without damaged lines or silent stations. */
+    public static Storm generateBlackout(ModelDefinition model, long seed) {
+        return new StormGenerator(model, seed).generateStorm(0, false);
+    }
 
     /** Returns the position of every switch that has left its normal one. The openings come first. */
     public Map<String, Position> getChangedPositions() {

@@ -51,7 +51,7 @@ final class StormGenerator {
     }
 
     Storm generateStorm(int silentPercent, boolean hasDamage) {
-pickFraction(model.lines(), hasDamage ? DAMAGED_LINE_FRACTION : 0).forEach(this::isolateAndEarthLine);
+        pickFraction(model.lines(), hasDamage ? DAMAGED_LINE_FRACTION : 0).forEach(this::isolateAndEarthLine);
         outages.blackOutRegion(random);
         outages.splitGrid(random);
         tripDeadBreakers();

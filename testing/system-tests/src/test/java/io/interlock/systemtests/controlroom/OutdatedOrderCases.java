@@ -58,8 +58,6 @@ abstract class OutdatedOrderCases extends AbstractConsoleCases {
 
         browser.waitForText("dialog [role=alert]", "Step 2");
         assertThat(getOrder(id).steps().get(1).hasUnresolvedInterruption()).isTrue();
-        browser.clickButton("Back");
-        browser.clickButton("Resume…");
         browser.waitForText("dialog .long-list", "Step 2");
         browser.typeText("[name=justification]", "both patrolled" + Keys.ENTER);
         browser.waitForText("aside h2", "Step 3");

@@ -63,6 +63,26 @@ abstract class RequestOutcomeCases extends AbstractConsoleCases {
         assertThat(browser.countElements(".notices [data-value=UNKNOWN]")).isZero();
     }
 
+    @Test
+    void followsADispatchWithoutAReplyAfterItsDialogIsClosed() {
+        Session session = cluster.openSession("operator1");
+        browser.openPage("permits");
+        String permitId = session.requestPermit(BREAKER, Action.OPEN).join().permitId();
+        browser.clickButton("Dispatch…");
+        browser.dropReplies("/dispatch");
+        browser.clickButton("Dispatch");
+        try {
+            browser.clickButton("Back");
+            browser.waitForText(".notices:has([data-value=UNKNOWN])", "Your command to OPEN " + BREAKER);
+
+            browser.restoreRequests();
+            browser.waitForText(".notices:not(:has([data-value=UNKNOWN]))", "It was accepted");
+        } finally {
+            session.awaitFieldResult(permitId).join();
+            moveDevice(session, BREAKER, Action.CLOSE);
+        }
+    }
+
     /** The delayed attempts stand for those that wait in the sockets of paused replicas. */
     @Test
     void neverExecutesACommandAfterGivingUpOnIt() {

@@ -296,7 +296,7 @@ public final class CommandDecider {
         }
         if (stream.getStatus(context.logTimeMs()) != StationLink.Status.FRESH) {
             notes.add(
-                    "Its station is not reporting, so the command may not arrive. Only the permit state COMPLETED confirms it.");
+                    "Its station was not reporting at the dispatch, so the command may not arrive. Only the permit state COMPLETED confirms it.");
         }
         return List.of();
     }

@@ -47,7 +47,7 @@ public final class ReleaseDecider {
 
     /**
      * Returns the entry that follows the upgrade from format level 2, if it needs one. At that level a withdrawal only ended the
-     * release, so any open switch without one may be withdrawn. A restore may also have hidden the trip of a breaker that an order has yet to close.
+     * release, so any unreleased trip may be withdrawn. A restore may also have hidden the trip of a breaker that an order has yet to close.
      */
     public static Optional<EntryContent.Answer> createUpgradeWithdrawal(InterlockState state, ArchiveLookup archive) {
         Set<String> pendingCloses = findPendingCloses(state);
@@ -55,8 +55,7 @@ public final class ReleaseDecider {
         Set<String> devices = new LinkedHashSet<>(listArchivedWithdrawals(state, archive));
         IntStream.range(0, model.getSwitchCount())
                 .filter(device -> needsWithdrawal(state, device, pendingCloses)
-                        || (state.findOpenSwitch(device) != null
-                                && !OpenSwitches.hasRelease(state.getSupervision(), device)))
+                        || OpenSwitches.hasUnreleasedTrip(state.getSupervision(), state.getTables(), device))
                 .mapToObj(model.getPoints()::getId)
                 .forEach(devices::add);
         return createWithdrawal(List.copyOf(devices), SwitchRelease.UPGRADE_USER, "Release 2.0.0 stored no withdrawal");

@@ -44,11 +44,11 @@ public final class RestorationTrial {
             List<SupplyPlan.UnsuppliedLoads> explanations) {}
 
     public RestorationTrial(ModelDefinition model, long seed) {
-this(model, seed, true);
-}
+        this(model, seed, true);
+    }
 
-/** Without {@code hasObstacles}, there are no damaged lines, tags, unknown readings or silent stations. */
-public RestorationTrial(ModelDefinition model, long seed, boolean hasObstacles) {
+    /** Without {@code hasObstacles}, there are no damaged lines, tags, unknown readings or silent stations. */
+    public RestorationTrial(ModelDefinition model, long seed, boolean hasObstacles) {
         this.seed = seed;
         grid = new SimulatedGrid(model);
         storm = hasObstacles ? Storm.generate(model, SILENT_PERCENT, seed) : Storm.generateBlackout(model, seed);
@@ -57,12 +57,12 @@ public RestorationTrial(ModelDefinition model, long seed, boolean hasObstacles) 
             grid.getInterlock().advanceTime(RECLOSE_DELAY_MS);
         }
         grid.releaseSwitches(storm.trippedBreakers());
-if (hasObstacles) {
-addObstacles(model);
-}
-}
+        if (hasObstacles) {
+            addObstacles(model);
+        }
+    }
 
-private void addObstacles(ModelDefinition model) {
+    private void addObstacles(ModelDefinition model) {
         storm.holdNodes().stream()
                 .limit(model.switches().size() / SWITCHES_PER_HOLD)
                 .forEach(node -> grid.addTag(TagKind.HOLD, node));

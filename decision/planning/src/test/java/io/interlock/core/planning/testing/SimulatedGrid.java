@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Tag;
@@ -19,6 +20,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.planning.outage.Planner;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.table.RecentMovements;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.physics.PhysicalGrid;
 import java.util.Collection;
@@ -169,6 +171,11 @@ public final class SimulatedGrid {
 
     private Decision dispatchCommand(ScheduleStep step, boolean mayOverride) {
         Decision decision = interlock.requestAndDispatch(step.device(), step.action(), step.synchronize());
+        if (decision.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.UNPROVEN_ISLAND)) {
+            // A plan may disconnect the load of a source that it cannot disconnect, and the operator then waits.
+            interlock.advanceTime(RecentMovements.DURATION_MS + 200, silentStations.toArray(String[]::new));
+            decision = interlock.requestAndDispatch(step.device(), step.action(), step.synchronize());
+        }
         if (mayOverride && decision.outcome() == Outcome.REFUSED) {
             RuleOverride override = (RuleOverride) interlock.submitRequest(
                     "alice", new Request.RequestOverride(null, decision.decisionId(), "planned"));

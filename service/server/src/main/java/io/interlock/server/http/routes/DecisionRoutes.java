@@ -13,6 +13,7 @@ import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,6 +40,10 @@ final class DecisionRoutes {
                         .replyWith(DecisionPage.class, this::searchDecisions),
                 addFilters(Route.define(GET, "/v1/decision-export", "Export all matching decisions, newest first"))
                         .addQueryParameter("format", "jsonl (default) or csv.")
+                        .addQueryParameter(
+                                "timeZone",
+                                "For CSV, a zone such as Europe/Berlin, whose local times replace ISO 8601 in UTC.")
+                        .addQueryParameter("delimiter", "For CSV, comma (default) or semicolon.")
                         .replyWithMedia(List.of(JSON_LINES, ApiHeaders.CSV), this::exportDecisions));
     }
 
@@ -67,6 +72,10 @@ final class DecisionRoutes {
     private CompletableFuture<?> exportDecisions(Exchange exchange) {
         DecisionExport format =
                 requireNonNullElse(exchange.parseEnumParameter("format", DecisionExport.class), DecisionExport.JSONL);
+        DecisionExport.CsvStyle style = new DecisionExport.CsvStyle(
+                exchange.parseParameter("timeZone", "a zone such as Europe/Berlin", ZoneId::of),
+                exchange.parseEnumParameter("delimiter", JournalRoutes.Delimiter.class)
+                        == JournalRoutes.Delimiter.SEMICOLON);
         String mediaType = format == DecisionExport.CSV ? ApiHeaders.CSV : JSON_LINES;
         return parseQuery(exchange, DecisionQuery.MAX_LIMIT)
                 .thenCompose(query -> context.downloads()
@@ -75,7 +84,7 @@ final class DecisionRoutes {
                                 mediaType,
                                 () -> context.service()
                                         .queryArchive(exchange.getUser().name(), archive -> archive),
-                                (archive, output) -> format.writeDecisions(archive, query, output)));
+                                (archive, output) -> format.writeDecisions(archive, query, style, output)));
     }
 
     private CompletableFuture<DecisionQuery> parseQuery(Exchange exchange, int limit) {

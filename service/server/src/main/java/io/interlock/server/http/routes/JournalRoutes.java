@@ -36,7 +36,7 @@ final class JournalRoutes {
         OLDEST
     }
 
-    private enum Delimiter {
+    enum Delimiter {
         COMMA,
         SEMICOLON
     }
@@ -63,7 +63,9 @@ final class JournalRoutes {
     private static Route.Builder addFilters(Route.Builder route) {
         return route.addQueryParameter(
                         "kinds", "A comma-separated list of " + List.of(JournalRecord.Kind.values()) + ".")
-                .addQueryParameter("event", "An event such as REFUSED or 'in doubt', in any letter case.")
+                .addQueryParameter(
+                        "event",
+                        "An event such as REFUSED or 'in doubt', in any letter case. TRIPPED selects the openings of breakers without a command.")
                 .addQueryParameter("from", "The inclusive start, as an RFC 3339 time.")
                 .addQueryParameter("to", "The exclusive end, as an RFC 3339 time.")
                 .addQueryParameter("fromVersion", "The first network version.")
