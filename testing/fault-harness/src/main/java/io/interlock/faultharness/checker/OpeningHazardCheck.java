@@ -76,7 +76,7 @@ final class OpeningHazardCheck {
     }
 
     private boolean isUnderWay(TimedDecision dispatch, TimedDecision opening) {
-        return dispatch.decision().version() < opening.decision().checkVersion()
+        return dispatch.decision().version() < opening.decision().version()
                 && opening.latestNs() - dispatch.earliestNs() < MIN_WINDOW_NS
                 && run.field()
                         .findEndTimeNs(dispatch.decision().permitId())
