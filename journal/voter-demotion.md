@@ -18,6 +18,8 @@ disks. The restarted replica is [suspect](recovery.md), and only a majority with
 3. Without that many responsive members nobody campaigns, and a leader steps down. So status and errors are those of any lost quorum.
 4. The leader demotes one voter at a time, only while the present voters are a bare majority, and down to three. With one of five away, a demotion gains nothing, and that
    replica could not help in an election after its return.
+5. The removal of one of three voters first makes a demoted member a voter again, even an absent one. **Wrong at first:** it left two voters, and the next lost disk stopped the cluster
+   in 8 of 1,000 seeds.
 
 **Safety.** For elections, a demotion is a removal, and a promotion that of any learner; see [changes of members](membership-changes.md). Rule 1 only delays commits.
 

@@ -124,6 +124,20 @@ class DemotionTest {
         cluster.awaitConvergence();
     }
 
+    @Test
+    void keepsThreeVotersWhenASurvivorIsRemoved() {
+        loseSite();
+        String removedId = cluster.listFollowers().getFirst().id;
+
+        for (String id : List.of("r2", removedId)) {
+            cluster.awaitSuccess(cluster.getLeader().log.removeMember(id));
+            cluster.runForMs(100);
+        }
+
+        assertThat(cluster.getLeader().isClean()).isTrue();
+        assertThat(listVoterIds()).hasSize(3).contains("r1").doesNotContain(removedId);
+    }
+
     private void loseSite() {
         LOST_IDS.forEach(cluster::crashReplica);
         cluster.runForMs(DELAY_MS + 200);

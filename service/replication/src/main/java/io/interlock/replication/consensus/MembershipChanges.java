@@ -119,7 +119,7 @@ final class MembershipChanges {
             if (!member.equals(raft.getSelf())
                     && !replicaIds.contains(member.replicaId())
                     && hasMajorities(membership.withoutMember(member), this::hasSyncedRegistration)) {
-                return membership.withoutMember(member);
+                return planRemoval(membership, member);
             }
         }
         for (MemberId learner : membership.learners()) {
@@ -145,7 +145,26 @@ final class MembershipChanges {
                 return membership.withLearner(peer.getMemberId());
             }
         }
-        return planDemotion(membership);
+        boolean hasPendingRemoval =
+                membership.voters().stream().anyMatch(voter -> !replicaIds.contains(voter.replicaId()));
+        return hasPendingRemoval ? membership : planDemotion(membership);
+    }
+
+    /** Two voters survive no lost disk, so a demoted member votes again first, even if it is still absent. */
+    private Membership planRemoval(Membership membership, MemberId member) {
+        Membership next = membership.withoutMember(member);
+        if (next.voters().size() >= MIN_VOTERS_AFTER_DEMOTION
+                || next.demoted().isEmpty()
+                || !membership.voters().contains(member)) {
+            return next;
+        }
+        return membership.demoted().stream()
+                .map(demoted -> registeredIds.contains(demoted.replicaId())
+                        ? membership.withVoter(demoted)
+                        : membership.withoutMember(demoted))
+                .filter(step -> hasMajorities(step, this::hasSyncedRegistration))
+                .findFirst()
+                .orElse(next);
     }
 
     /**
