@@ -21,3 +21,19 @@ The leader judges itself against the reports of its followers. If its consensus 
 - A thread that loops forever now takes 1 s to be replaced, as in 4.0.0. A host whose cores are merely slower is not replaced.
 
 `SlowLeaderTest` has the cases, in simulated time: a starved leader is replaced in 30 to 42 ms.
+
+## A leader that is mostly silent
+
+A leader that ran for 3 ms in every 30 cost up to 384 ms on five real replicas at three sites, and two terms in five of six runs. The simulation had missed that for two reasons.
+Its replicas had no earlier pauses, which raise the timeout above those 27 ms. And its requests take no time, so the slow leader still answered them all. The test now raises the timeout first, and
+measures the time until a successor leads. Cells are the mean (worst) of 40 seeds, in simulated ms.
+
+| | 3 replicas, one site | 3 replicas, 20 ms apart | 5 replicas, 20 ms apart |
+| --- | --- | --- | --- |
+| The backoff ends after 100 ms of missed keepalives | 144 (164) | 177 (212) | **not replaced in 3 s** with some seed |
+| Gaps add up to the timeout plus 12 ms | 71 (92) | 103 (105) | the same |
+| Followers also ignore such a leader's entries for up to 100 ms | 70 (76) | 101 (207) | 118 (126) |
+| That state also lasts until the peer has made up for its gaps | 70 (76) | 98 (105) | 115 (128) |
+
+Five replicas need 30 ms to become a candidate, and each resumption of the leader ended their campaign. A follower stops ignoring the leader once refused pre-votes leave it no majority.
+Without that, one stalled link kept its follower behind for 50 ms more. Waiting until a majority had *confirmed* the loss cost a second term in 2 of 40 seeds.

@@ -4,6 +4,7 @@ import static io.interlock.replication.SimulatedLogCluster.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,38 @@ class SlowLeaderTest {
 
         assertThat(cluster.getLeader()).isSameAs(successor).isNotSameAs(slow);
         assertThat(cluster.history.getLeaderCount()).isEqualTo(2);
+    }
+
+    /** Earlier pauses have raised the timeout above each of the 27 ms for which the leader then stops in every 30. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, 80", "3, 10, 115", "5, 10, 130"})
+    void replacesALeaderThatIsMostlySilentInOneTerm(int replicaCount, int delayMs, long maxGapMs) {
+        LongSummaryStatistics gapsMs = new LongSummaryStatistics();
+        LongSummaryStatistics termCounts = new LongSummaryStatistics();
+        for (int seed = 0; seed < Integer.getInteger("simulation.seedCount", 4); seed++) {
+            SimulatedLogCluster cluster = new SimulatedLogCluster(seed, replicaCount);
+            cluster.world.setLatency(delayMs * MILLISECOND_NS, delayMs * MILLISECOND_NS + 2_000_000);
+            SimulatedLogMember slow =
+                    cluster.startAll().awaitFastSuspicion().listFollowers().getFirst();
+            for (int count = 0; count < 2; count++) {
+                cluster.pauseReplica(slow, 28);
+                cluster.runForMs(200);
+            }
+            cluster.awaitSuccess(cluster.getLeader().log.transferLeadershipTo(slow.id));
+            cluster.runForMs(100 + seed);
+            long term = slow.leaderTerm;
+
+            for (int cycle = 0; cycle < 100; cycle++) {
+                cluster.world.schedule(30L * cycle * MILLISECOND_NS, () -> cluster.pauseReplica(slow, 27));
+            }
+            gapsMs.accept(cluster.waitUntil(() ->
+                    cluster.findLeader().filter(leader -> !leader.equals(slow)).isPresent()));
+            termCounts.accept(cluster.getLeader().leaderTerm - term);
+        }
+
+        System.out.printf("%d replicas, %d ms apart: %s ms, %s terms%n", replicaCount, 2 * delayMs, gapsMs, termCounts);
+        assertThat(gapsMs.getMax()).isLessThanOrEqualTo(maxGapMs);
+        assertThat(termCounts.getMax()).isEqualTo(1);
     }
 
     @Test

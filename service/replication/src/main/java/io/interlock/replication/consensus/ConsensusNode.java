@@ -317,6 +317,9 @@ final class ConsensusNode implements PeerListener {
     }
 
     private void onAppend(Peer leader, Append append) {
+        if (elections.isFenced(leader, append.term())) {
+            return;
+        }
         boolean isOverloaded = application.getBacklogBytes() + durableLog.getQueuedBytes() > MAX_BACKLOG_BYTES;
         ConsensusMessage response =
                 raft.handleAppend(leader.getMemberId(), isOverloaded ? append.withoutEntries() : append);

@@ -49,6 +49,9 @@ final class Elections {
     /** The peers that have asked for a pre-vote, and have not answered one of this replica since. */
     private final Set<Peer> rivals = new HashSet<>();
 
+    /** The peers that have refused a pre-vote since the loss of the leader, and have not asked for one since. */
+    private final Set<Peer> dissentingVoters = new HashSet<>();
+
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
 
@@ -139,6 +142,20 @@ final class Elections {
         return earlyVoter.getAnnouncedTerm();
     }
 
+    /**
+     * Returns whether to ignore the lost {@code leader} of {@code term} although it has resumed. One that runs only briefly would
+     * end each election that takes longer than its pauses, or give the voters entries that the candidate lacks.
+     */
+    boolean isFenced(Peer leader, int term) {
+        return term == raft.getTerm()
+                && term == lostLeaderTerm
+                && raft.getLeader() == null
+                && leaderlessTicks < Ticks.ELECTION_TIMEOUT
+                && leader.isMostlySilent()
+                && quorums.isTrustedMajority(
+                        voter -> !voter.equals(leader) && voter.hasRecentInput() && !dissentingVoters.contains(voter));
+    }
+
     void onLeaderContact() {
         preVoteByPeer.clear();
         candidacyTermByPeer.clear();
@@ -155,6 +172,7 @@ final class Elections {
         MemberId leader = raft.getLeader();
         raft.becomeFollower(raft.getTerm());
         lostLeaderTerm = raft.getTerm();
+        dissentingVoters.clear();
         candidacyDelayTicks = joinDelay.computeDelayTicks(leader);
         // These count as no grants, because their senders may support another candidate by now.
         Map<Peer, RequestVote> earlierRequests = new LinkedHashMap<>(preVoteByPeer);
@@ -223,6 +241,7 @@ final class Elections {
         preVoteByPeer.put(candidate, request);
         rivals.removeIf(peer -> !peer.isOpen());
         rivals.add(candidate);
+        dissentingVoters.remove(candidate);
         // A deposed leader keeps its backoff. It has the longest log, and would win again although it is slow.
         if (request.term() > raft.getTerm()
                 && lastOwnTerm < raft.getTerm() - 1
@@ -262,6 +281,10 @@ final class Elections {
     void onVote(Peer voter, Vote vote) {
         if (vote.isPreVote()) {
             rivals.remove(voter);
+            dissentingVoters.removeIf(peer -> !peer.isOpen() || peer.equals(voter));
+            if (!vote.isGranted()) {
+                dissentingVoters.add(voter);
+            }
         }
         RequestVote request = campaign;
         if (request == null

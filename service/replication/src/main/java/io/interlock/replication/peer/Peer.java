@@ -134,6 +134,11 @@ public final class Peer {
         return silence.isSilent();
     }
 
+    /** Returns whether the peer has recently sent keepalives for only a small part of the time. */
+    public boolean isMostlySilent() {
+        return silence.isMostlySilent();
+    }
+
     public int getSilentFastTicks() {
         return silence.getSilentTicks();
     }

@@ -5,9 +5,11 @@ import java.util.Arrays;
 /**
  * Detects a silent peer within a fraction of {@code leaderTimeoutMs}, from its keepalives. The timeout backs off to cover
  * the second longest gap that ended in the last minute, so the pauses of a busy host or a lossy link stop causing
- * elections, and one outlier does not slow the next takeover. A peer that is silent most of the time gets no backoff. All times are fast ticks; see journal/leader-takeover.md.
+ * elections, and one outlier does not slow the next takeover. Gaps in quick succession add up. All times are fast ticks; see journal/leader-takeover.md.
  */
 final class SilenceDetector {
+    private static final int MAX_MISSED_TICK_EXCESS = Ticks.MAX_SILENCE_FAST_TICKS + Ticks.MIN_SILENCE_FAST_TICKS;
+
     /** By length, the end of the last gap that was at least that long. */
     private final long[] lastGapEndTicks = new long[Ticks.MAX_SILENCE_FAST_TICKS];
 
@@ -18,6 +20,7 @@ final class SilenceDetector {
     /** The recent excess of ticks without a keepalive over those with one. */
     private int missedTickExcess;
 
+    private boolean isMostlySilent;
     private int silentTicks;
 
     SilenceDetector() {
@@ -30,12 +33,16 @@ final class SilenceDetector {
         long endTick = observationEndTick - Ticks.GAP_WINDOW_FAST_TICKS;
         Arrays.fill(lastGapEndTicks, endTick);
         Arrays.fill(previousGapEndTicks, endTick);
+        isMostlySilent = false;
         silentTicks = 0;
     }
 
     void onFastTick() {
         tickCount++;
-        missedTickExcess = Math.clamp(missedTickExcess + (silentTicks > 0 ? 1 : -1), 0, Ticks.SLOW_PEER_FAST_TICKS);
+        missedTickExcess = Math.clamp(missedTickExcess + (silentTicks > 0 ? 1 : -1), 0, MAX_MISSED_TICK_EXCESS);
+        isMostlySilent = missedTickExcess > Ticks.MIN_SILENCE_FAST_TICKS
+                && tickCount >= observationEndTick
+                && (isMostlySilent || missedTickExcess >= computeTimeoutTicks() + Ticks.MIN_SILENCE_FAST_TICKS);
         silentTicks++;
     }
 
@@ -55,13 +62,15 @@ final class SilenceDetector {
     }
 
     boolean isSilent() {
-        return silentTicks >= Ticks.MIN_SILENCE_FAST_TICKS && silentTicks >= computeTimeoutTicks();
+        return silentTicks >= Ticks.MIN_SILENCE_FAST_TICKS && (silentTicks >= computeTimeoutTicks() || isMostlySilent);
+    }
+
+    /** Returns whether the recent gaps together have exceeded the timeout, and the peer has not made up for them yet. */
+    boolean isMostlySilent() {
+        return isMostlySilent;
     }
 
     int computeTimeoutTicks() {
-        if (missedTickExcess == Ticks.SLOW_PEER_FAST_TICKS && tickCount >= observationEndTick) {
-            return Ticks.MIN_SILENCE_FAST_TICKS;
-        }
         int gapTicks = Ticks.MAX_SILENCE_FAST_TICKS - 1;
         while (gapTicks > 0 && tickCount - previousGapEndTicks[gapTicks] >= Ticks.GAP_WINDOW_FAST_TICKS) {
             gapTicks--;

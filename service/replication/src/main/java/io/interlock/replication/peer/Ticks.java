@@ -24,9 +24,6 @@ public final class Ticks {
     /** How long a gap between the keepalives of a peer raises the timeout for its silence. */
     public static final int GAP_WINDOW_FAST_TICKS = 30_000;
 
-    /** The excess of ticks without a keepalive at which a peer counts as slow, and no longer as one that pauses at times. */
-    public static final int SLOW_PEER_FAST_TICKS = 2 * MAX_SILENCE_FAST_TICKS;
-
     /** How long a new process is observed before that timeout can fall below {@code leaderTimeoutMs}. */
     public static final int GAP_OBSERVATION_FAST_TICKS = 1_000;
 
