@@ -109,7 +109,7 @@ class ReadingSelectionTest {
         Domain domain = new Domain(Frame.CONDUCTING, 0, Feature.TRAVELING_DISCONNECTOR, Feature.NONE);
         Facts facts = new Facts(state).withTripsAfter(Long.MIN_VALUE);
 
-        assertThat(domain.listAllTravelingDisconnectors(facts, new Traversal(model, new WorkMeter()))
+        assertThat(domain.listGridWideElements(facts, new Traversal(model, new WorkMeter()))
                         .toIntArray())
                 .containsExactly(model.getPoints().requireIndex("D"));
     }
