@@ -23,6 +23,9 @@ The [safety argument](../docs/safety.md#concurrent-checks) has the conditions. T
 - **A command that is about to be refused must not be pending.** An earthing switch that may close on a live busbar would make every other check long, or refuse it. So a command first passes its own rules
   alone, and then runs them again from the `ProofCache`. A dispatch has passed them before, and skips that.
 - **No refusal may depend on a pending command,** which has no id and may never be logged. A refused check is repeated without them. If it then passes, it waits for them.
+- **A pending command is not a cancelled permit,** as we first argued: it has not passed its own conflict check. A second reader found a wrong dispatch. Two openings in the last parallel path were checked together, and the
+  second passed because a permit "already" violated its rule with the first, which was then refused. The kernel now reports each violation that it has proven, and each must also be proven without pending commands.
+  Blocking every such approval would have sent most overrides to the state thread under load. The random history, which had only shown approved commands to later checks, now also finds this.
 - **Pairs are not enough.** Three checks could each count one other, in a cycle. Validation therefore demands one order.
 - **The state drops what no permit needs.** It keeps a trip only after the oldest dispatched disconnector, so a dispatch that is logged late could lack one. A snapshot kept only the retained readings of outstanding permits,
   and now also those of the last 16,384 entries.

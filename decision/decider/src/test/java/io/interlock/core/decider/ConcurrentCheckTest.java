@@ -10,6 +10,7 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
@@ -89,6 +90,33 @@ class ConcurrentCheckTest {
 
         assertThat(next.getCheck().pendingCommands()).isEmpty();
         assertRefused(leader.logResult(refused), ReasonCode.LOAD_INTERRUPTION);
+    }
+
+    @Test
+    void approvesNoCommandBecauseAPendingOneAlreadyEndangersAPermit() {
+        TestInterlock paths = StateFixtures.createParallelPaths();
+        ConcurrentLeader pathsLeader = new ConcurrentLeader(paths);
+        assertAccepted(paths.requestAndDispatch("P", OPEN));
+        Runnable refusal = pathsLeader.startCheck("X", OPEN, true);
+
+        CheckResult result = pathsLeader.checkCommand("Y", OPEN, true);
+        refusal.run();
+
+        assertRefused(pathsLeader.logResult(result), ReasonCode.PERMIT_CONFLICT);
+    }
+
+    @Test
+    void usesAnOverrideBesideAnUnrelatedPendingCommand() {
+        interlock.changePoint("a.Q0", PointValue.CLOSED);
+        Decision refusal = interlock.requestPermit("alice", "a.Q9", CLOSE);
+        assertRefused(refusal, ReasonCode.DISCONNECTOR_CHARGING);
+        RuleOverride override = (RuleOverride)
+                interlock.submitRequest("alice", new Request.RequestOverride(null, refusal.decisionId(), "test"));
+        interlock.submitRequest("bob", new Request.ApproveOverride(null, override.id()));
+        leader.checkCommand("c.Q0", CLOSE, false);
+
+        assertAccepted(leader.logResult(
+                leader.checkRequest(new Request.Command("key", "a.Q9", CLOSE, false, override.id(), true))));
     }
 
     @Test

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Logs concurrent checks in random orders, between movements, tags and cancellations, and sometimes hides a pending command
- * from later checks. No command may cause an accident in any order of movement. Where only commands were concurrent, the
+ * from later checks, or shows them an arbitrary one that is never logged. No command may cause an accident in any order of movement. Where only commands were concurrent, the
  * approved ones must also pass the full check one after another, in the order of their checks.
  */
 class ConcurrentHistoryTest {
@@ -104,7 +104,11 @@ class ConcurrentHistoryTest {
         History(int seed) {
             this.seed = seed;
             random = new Random(seed);
-            interlock = seed % 2 == 0 ? StateFixtures.createInterlock() : StateFixtures.createRing(FormatLevel.NEWEST);
+            interlock = switch (seed % 3) {
+                case 0 -> StateFixtures.createInterlock();
+                case 1 -> StateFixtures.createRing(FormatLevel.NEWEST);
+                default -> StateFixtures.createParallelPaths();
+            };
             leader = new ConcurrentLeader(interlock);
         }
 
@@ -113,8 +117,12 @@ class ConcurrentHistoryTest {
             List<Permit> issued = listIssuedPermits();
             if (choice < 10) {
                 String device = selectDevice();
-                Action action = interlock.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN;
-                results.add(leader.checkCommand(device, action, random.nextBoolean()));
+                String other = selectDevice();
+                Runnable refusal = random.nextInt(3) > 0 || other.equals(device)
+                        ? () -> {}
+                        : leader.startCheck(other, selectAction(other), random.nextBoolean());
+                results.add(leader.checkCommand(device, selectAction(device), random.nextBoolean()));
+                refusal.run();
             } else if (choice < 13 && !issued.isEmpty()) {
                 results.add(leader.checkDispatch(selectElement(issued).id()));
             } else if (choice == 13 && !results.isEmpty()) {
@@ -195,6 +203,10 @@ class ConcurrentHistoryTest {
             return interlock.getState().getOutstandingPermits().stream()
                     .filter(permit -> permit.state() == PermitState.ISSUED)
                     .toList();
+        }
+
+        private Action selectAction(String device) {
+            return interlock.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN;
         }
 
         private String selectDevice() {

@@ -8,6 +8,7 @@ import io.interlock.core.decider.concurrent.CheckResult;
 import io.interlock.core.decider.concurrent.CheckedRequest;
 import io.interlock.core.decider.concurrent.ConcurrentChecker;
 import io.interlock.core.decider.concurrent.PendingCommands;
+import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.InterlockState;
 
@@ -32,6 +33,13 @@ final class ConcurrentLeader {
         return checkRequest(new Request.Dispatch("concurrent" + ++requestCount, permitId));
     }
 
+    /** Makes a command pending, as a worker does before a check that may still refuse it. Returns the action that ends that check. */
+    Runnable startCheck(String device, Action action, boolean dispatch) {
+        long sequence = pending.addCommand(new RequestedCommand(device, action, false, dispatch, null))
+                .sequence();
+        return () -> pending.removeCommand(sequence);
+    }
+
     /** Returns null if {@code result} must be repeated. */
     Decision logResult(CheckResult result) {
         if (!(result instanceof CheckedRequest checked)) {
@@ -51,7 +59,7 @@ final class ConcurrentLeader {
         }
     }
 
-    private CheckResult checkRequest(Request request) {
+    CheckResult checkRequest(Request request) {
         worker.moveToVersion(interlock.getState().publishVersion());
         return ConcurrentChecker.checkRequest(worker, new Submission("alice", request), interlock.getNowMs(), pending);
     }

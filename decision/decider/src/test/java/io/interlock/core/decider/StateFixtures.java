@@ -115,6 +115,31 @@ public final class StateFixtures {
         return interlock;
     }
 
+    /**
+     * A load with two paths. LOAD_INTERRUPTION is locked for P, and not checked for the others.
+     *
+     * <pre>
+     * G - bus -[P]------------ load - C
+     *      '---[X]- m -[Y]-----'
+     * </pre>
+     */
+    public static TestInterlock createParallelPaths() {
+        TestInterlock interlock = new TestInterlock(
+                new TestNetworkBuilder()
+                        .addSource("G", "bus")
+                        .addLoad("C", "load")
+                        .addBreaker("P", "bus", "load", CLOSED)
+                        .addBreaker("X", "bus", "m", CLOSED)
+                        .addBreaker("Y", "m", "load", CLOSED)
+                        .buildDefinition(),
+                new RuleModes(
+                        Map.of(ReasonCode.LOAD_INTERRUPTION, RuleMode.DO_NOT_CHECK),
+                        Map.of(),
+                        Map.of("P", Map.of(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED))));
+        interlock.connectStations();
+        return interlock;
+    }
+
     public static TestInterlock createInterlock() {
         return new TestInterlock(createNetwork().buildDefinition());
     }

@@ -41,10 +41,14 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
         /** For some positions of the permitted devices, the permit violates the rule without the command too. */
         ALREADY_VIOLATED;
 
+        /** Returns whether a further permit can make such a claim true. For all others it only adds worlds to refute. */
+        boolean assertsViolation() {
+            return this == INDEPENDENT_OF_UNKNOWNS || this == ALREADY_VIOLATED;
+        }
+
         /** A proof of a violation may select the executed permits, and a proof of its absence the unknown values. */
         boolean allowsSelection(Step.Selection selection) {
-            return (this == INDEPENDENT_OF_UNKNOWNS || this == ALREADY_VIOLATED)
-                    == (selection instanceof Step.PermitPositions);
+            return assertsViolation() == (selection instanceof Step.PermitPositions);
         }
     }
 

@@ -8,13 +8,24 @@ import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Asks {@code prover} for the proof of a claim, and checks it. */
-record ClaimChecker(Prover prover, Traversal traversal) {
+/** Asks {@code prover} for the proof of a claim, and checks it. {@code provenViolations} receives those that assert one. */
+record ClaimChecker(Prover prover, Traversal traversal, Set<Authorization.ProvenViolation> provenViolations) {
+    ClaimChecker(Prover prover, Traversal traversal) {
+        this(prover, traversal, new HashSet<>());
+    }
+
     boolean isProven(Claim claim) {
-        return claim.formula().isConstant(false) || findProvenFacts(claim, false) != null;
+        boolean isProven = claim.formula().isConstant(false) || findProvenFacts(claim, false) != null;
+        if (isProven && claim.kind().assertsViolation()) {
+            provenViolations.add(new Authorization.ProvenViolation(
+                    claim.rule(), claim.permit(), claim.facts().checkVersion()));
+        }
+        return isProven;
     }
 
     /** Returns whether no world of {@code facts} satisfies {@code formula}, which only serves to save work. */

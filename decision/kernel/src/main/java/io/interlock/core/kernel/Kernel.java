@@ -93,8 +93,7 @@ public final class Kernel {
                     .forEach((rule, support) ->
                             cache.putEntry(new ProvenFormula(model, command, ~rule.ordinal(), support)));
         }
-        return new Judgment(
-                null, violations, unprovenRules, conflicts, new Authorization(request, conflicts, check.supports()));
+        return new Judgment(null, violations, unprovenRules, conflicts, new Authorization(request, conflicts, check));
     }
 
     /** Searches for a few missing supports of permits, as each check does, and returns whether more are missing. */

@@ -30,6 +30,7 @@ import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.EntryContent;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A command or dispatch that was decided on one version, and can be decided again on a later one without any search. */
@@ -39,7 +40,7 @@ public final class CheckedRequest implements CheckResult {
     private final ConcurrentCheck check;
     private final SearchResults results;
 
-    /** Null if the request was rejected. */
+    /** Null if the request was rejected, or approved only because of a pending command. */
     private EntryContent.@Nullable Answer checkedAnswer;
 
     /** For a dispatch, the reading of its device, and those supports of its own rules that need no special view. */
@@ -70,6 +71,9 @@ public final class CheckedRequest implements CheckResult {
             }
         }
         results.sealResults();
+        if (isApproved() && !holdsWithoutPendingCommands(state)) {
+            checkedAnswer = null;
+        }
         if (isApproved() && getDecision(requireNonNull(checkedAnswer)).outcome() == Outcome.DISPATCHED) {
             Authorization authorization = requireNonNull(results.findAuthorization());
             Facts facts = createFacts(topology, authorization.getRequest());
@@ -136,6 +140,19 @@ public final class CheckedRequest implements CheckResult {
         } catch (SearchResults.MissingResultException e) {
             return null;
         }
+    }
+
+    /** A pending command may never be logged, so no violation that excuses the command may need one. */
+    private boolean holdsWithoutPendingCommands(InterlockState state) {
+        Set<Authorization.ProvenViolation> violations =
+                requireNonNull(results.findAuthorization()).getProvenViolations();
+        if (violations.isEmpty() || check.pendingCommands().isEmpty()) {
+            return true;
+        }
+        Authorization alone = new CheckedRequest(
+                        state, submission, new ConcurrentCheck(check.logTimeMs(), 0, List.of()), null)
+                .results.findAuthorization();
+        return alone != null && alone.getProvenViolations().containsAll(violations);
     }
 
     private boolean arePreemptedPermitsIssued(InterlockState state) {

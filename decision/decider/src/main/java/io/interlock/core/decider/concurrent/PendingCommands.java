@@ -17,7 +17,7 @@ public final class PendingCommands {
     private long lastSequence;
 
     /** The inputs of the check with {@code sequence}. */
-    record Registration(long sequence, StateVersion version, List<PendingCommand> earlierCommands) {}
+    public record Registration(long sequence, StateVersion version, List<PendingCommand> earlierCommands) {}
 
     /** {@code versionSupplier} returns the version after the last decided entry, on any thread. */
     public PendingCommands(Supplier<StateVersion> versionSupplier) {
@@ -25,7 +25,7 @@ public final class PendingCommands {
     }
 
     /** Every later check counts {@code command} as outstanding, until {@link #removeCommand}. */
-    synchronized Registration addCommand(RequestedCommand command) {
+    public synchronized Registration addCommand(RequestedCommand command) {
         Registration registration =
                 new Registration(++lastSequence, versionSupplier.get(), List.copyOf(commandBySequence.values()));
         commandBySequence.put(
