@@ -84,8 +84,9 @@ final class ModelRoutes {
 
     private CompletableFuture<Resource> proposeModel(Exchange exchange) {
         String justification = exchange.getParameter("justification");
-        return context.uploads()
-                .parseBody(exchange, () -> validateAndEncode(exchange))
+        return context.service()
+                .queryState(exchange.getUser().name(), Consistency.RECENT, InterlockState::getModels)
+                .thenCompose(models -> context.uploads().parseBody(exchange, () -> encodeAndCompile(exchange, models)))
                 .thenCompose(model -> context.submitRequest(
                         exchange,
                         new Request.ProposeModel(
@@ -95,10 +96,14 @@ final class ModelRoutes {
                                 justification)));
     }
 
-    /** Synchronized, so that only one upload at a time is expanded in memory. */
-    private synchronized EncodedModel validateAndEncode(Exchange exchange) {
-        ModelDefinition definition = Json.read(exchange.expandBody(MAX_MODEL_BYTES), ModelDefinition.class);
-        return ModelCodec.encodeModel(GridModel.compile(definition).getDefinition());
+    /**
+     * Synchronized, so that only one upload at a time is expanded in memory. Compiling validates the model before any of it is
+     * logged, and {@code models} keeps the result for the proposal.
+     */
+    private synchronized EncodedModel encodeAndCompile(Exchange exchange, ModelCache models) {
+        EncodedModel model = ModelCodec.encodeModel(Json.read(exchange.expandBody(MAX_MODEL_BYTES), ModelDefinition.class));
+        var unused = models.prepareModel(model);
+        return model;
     }
 
     private static EncodedModel findProposedModel(InterlockState state, String changeId) {
