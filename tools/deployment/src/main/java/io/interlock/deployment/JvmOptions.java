@@ -30,6 +30,19 @@ final class JvmOptions {
             -XX:+UseTransparentHugePages
             """;
 
+    /**
+     * Copying the survivors is most of a pause. They outlive the next pause too, so they are promoted at once, by as many threads
+     * as such a replica has cores. Old regions are reclaimed in more and shorter pauses, and only when they are mostly garbage.
+     */
+    private static final String LARGE_MODEL_COLLECTOR_OPTIONS = """
+            -XX:ParallelGCThreads=8
+            -XX:ConcGCThreads=1
+            -XX:MaxTenuringThreshold=0
+            -XX:+UnlockExperimentalVMOptions
+            -XX:G1MixedGCCountTarget=24
+            -XX:G1MixedGCLiveThresholdPercent=65
+            """;
+
     /** With the default thresholds, a storm runs in profiling code for its first minutes. */
     private static final String EARLY_COMPILATION_OPTIONS = """
             -XX:Tier0InvokeNotifyFreqLog=5
@@ -110,6 +123,7 @@ final class JvmOptions {
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
+                        + (ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_COLLECTOR_OPTIONS : "")
                         + EARLY_COMPILATION_OPTIONS
                         + COMPILER_OPTIONS
                         + (countCompilerThreads(deployment).equals(Optional.of(MIN_COMPILER_THREADS))
