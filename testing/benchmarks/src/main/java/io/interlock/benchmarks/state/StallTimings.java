@@ -1,5 +1,7 @@
 package io.interlock.benchmarks.state;
 
+import io.interlock.generator.StormEquipment;
+import java.util.function.Predicate;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
@@ -44,7 +46,7 @@ public final class StallTimings {
     private final InProcessLeader leader;
 
     private StallTimings(int stationCount) {
-        definition = GridGenerator.generate(stationCount, 1);
+        definition = StormEquipment.addToModel(GridGenerator.generate(stationCount, 1));
         encodedModels = List.of(ModelCodec.encodeModel(definition), ModelCodec.encodeModel(addSpareBay(definition)));
         leader = new InProcessLeader(encodedModels.getFirst(), models);
         int scale = Math.max(1, stationCount / 420);
@@ -109,6 +111,11 @@ public final class StallTimings {
         leader.connectStations(lostStations);
         completeIndexes(leader.getState());
 
+        Predicate<String> isReporting = station -> station.hashCode() % 2 == 0;
+        leader.advanceTime(StationLink.MAX_AGE_MS / 2, isReporting);
+        measureStall("half of the stations turn stale", () -> leader.advanceTime(StationLink.MAX_AGE_MS / 2 + 1, isReporting));
+        measureStall("half of the stations turn fresh", () -> leader.advanceTime(1, station -> true));
+        completeIndexes(leader.getState());
         if (round % 4 == 0) {
             measureStall(
                     "all stations turn stale", () -> leader.advanceTime(StationLink.MAX_AGE_MS + 1, station -> false));
