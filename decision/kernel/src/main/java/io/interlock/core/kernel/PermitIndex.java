@@ -71,8 +71,12 @@ final class PermitIndex {
     /** Applies all changes of the state before anything that may throw, renews a few proofs, and returns whether more await that. */
     boolean applyChanges(ClaimChecker checker) {
         IntSet devices = new IntOpenHashSet();
+        // A station that falls silent changes all keys of its blocks.
+        IntSet visitedBlocks = new IntOpenHashSet();
         if (!state.replayChanges(changeCount, key -> {
-            devices.addAll(getWatchers(key));
+            if (visitedBlocks.add(key / Support.BLOCK_SIZE)) {
+                devices.addAll(getWatchers(key));
+            }
             if ((state.getStatus(key) & Status.PERMITS) != 0 || blocksByDevice.containsKey(key)) {
                 devices.add(key);
             }

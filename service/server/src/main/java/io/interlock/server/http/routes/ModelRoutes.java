@@ -101,7 +101,8 @@ final class ModelRoutes {
      * logged, and {@code models} keeps the result for the proposal.
      */
     private synchronized EncodedModel encodeAndCompile(Exchange exchange, ModelCache models) {
-        EncodedModel model = ModelCodec.encodeModel(Json.read(exchange.expandBody(MAX_MODEL_BYTES), ModelDefinition.class));
+        EncodedModel model =
+                ModelCodec.encodeModel(Json.read(exchange.expandBody(MAX_MODEL_BYTES), ModelDefinition.class));
         var unused = models.prepareModel(model);
         return model;
     }
