@@ -85,6 +85,26 @@ class OverloadTest {
     }
 
     @Test
+    void shedsOpeningsBeforeTheirDeadlineAndThoseWithADispatchLast() {
+        leader.setDecisionDurationMs(1);
+
+        List<CompletableFuture<Resource>> openings = submitCommands(leader, "alice", Action.OPEN, 1_500);
+        List<CompletableFuture<Resource>> dispatches = Stream.generate(
+                        () -> new Request.Dispatch("key" + requestCount++, "absent"))
+                .limit(1_500)
+                .map(request -> leader.getService().submitRequest(new Submission("bob", request)))
+                .toList();
+
+        assertThat(awaitFailures(openings))
+                .containsOnly("OVERLOADED: The request waited more than 200 ms at the leader");
+        dispatches.forEach(call -> group.waitUntil("a result", call::isDone));
+        assertThat(dispatches)
+                .map(call -> call.exceptionNow().getMessage())
+                .filteredOn(message -> !message.contains("absent"))
+                .containsOnly("The request waited more than 1000 ms at the leader");
+    }
+
+    @Test
     void shortensTheQueueOnlyWhileAnOverloadLasts() {
         leader.setDecisionDurationMs(1);
         List<CompletableFuture<Resource>> calls = new ArrayList<>();

@@ -105,18 +105,19 @@ public final class FairQueue<T> {
     }
 
     /**
-     * Removes and returns the items that are not urgent and satisfy {@code isExpired}, at most {@code maxCount}. It tests
-     * each user's items from the oldest up to the first that has not expired, and no user loses a turn.
+     * Removes and returns the items that satisfy {@code isExpired}, at most {@code maxCount}. It tests
+     * each user's items of each priority from the oldest up to the first that has not expired, and no user loses a turn.
      */
     public List<T> removeExpiredItems(Predicate<T> isExpired, int maxCount) {
         List<T> expiredItems = new ArrayList<>();
         Iterator<UserQueue<T>> queues = queueByUser.sequencedValues().reversed().iterator();
         while (expiredItems.size() < maxCount && queues.hasNext()) {
             UserQueue<T> queue = queues.next();
-            ArrayDeque<T> items = queue.itemsByPriority.getFirst();
-            while (expiredItems.size() < maxCount && !items.isEmpty() && isExpired.test(items.getFirst())) {
-                expiredItems.add(items.removeFirst());
-                queue.size--;
+            for (ArrayDeque<T> items : queue.itemsByPriority) {
+                while (expiredItems.size() < maxCount && !items.isEmpty() && isExpired.test(items.getFirst())) {
+                    expiredItems.add(items.removeFirst());
+                    queue.size--;
+                }
             }
         }
         size -= expiredItems.size();

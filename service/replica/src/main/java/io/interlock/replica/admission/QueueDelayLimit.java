@@ -10,6 +10,9 @@ public final class QueueDelayLimit {
     /** Below the client's retry delay, so that it sends no second attempt for a request that is served. */
     private static final long OVERLOAD_DELAY_MS = 25;
 
+    /** A client repeats an urgent request at once, so shedding it earlier would save nothing. */
+    private static final long URGENT_DELAY_MS = 1_000;
+
     private static final long MAX_BURST_DURATION_MS = 1_000;
 
     private long backlogStartMs;
@@ -19,7 +22,12 @@ public final class QueueDelayLimit {
         backlogStartMs = nowMs;
     }
 
-    public long getLimitMs(long nowMs) {
-        return nowMs - backlogStartMs > MAX_BURST_DURATION_MS ? OVERLOAD_DELAY_MS : BURST_DELAY_MS;
+    public long getLimitMs(RequestPriority priority, long nowMs) {
+        boolean isOverloaded = nowMs - backlogStartMs > MAX_BURST_DURATION_MS;
+        return switch (priority) {
+            case NORMAL -> isOverloaded ? OVERLOAD_DELAY_MS : BURST_DELAY_MS;
+            case OPENING -> isOverloaded ? BURST_DELAY_MS : URGENT_DELAY_MS;
+            case IMMEDIATE -> URGENT_DELAY_MS;
+        };
     }
 }

@@ -30,7 +30,7 @@ public enum RequestPriority {
         };
     }
 
-    /** Returns whether such a request has higher admission limits, and no limit on its wait. */
+    /** Returns whether such a request has higher admission limits, and may wait longer. */
     public boolean isUrgent() {
         return this != NORMAL;
     }

@@ -51,6 +51,9 @@ final class CheckScheduler {
     /** Beyond this backlog, a long check would reach its timeout. */
     private static final int MAX_WAITING_LONG_CHECKS = 16;
 
+    /** About half a second of work for each worker. */
+    private static final int MAX_WAITING_LONG_CHECKS_IF_URGENT = 64;
+
     /** A user's further requests stay in the sequencer's queue, whose limits then apply. */
     private static final int MAX_WAITERS_PER_USER = 4;
 
@@ -193,7 +196,8 @@ final class CheckScheduler {
 
     private void queueLongCheck(CheckTask task) {
         context.metrics().hardRequests().increment();
-        if (!task.request.priority().isUrgent() && queue.countWaitingTasks(true) >= MAX_WAITING_LONG_CHECKS) {
+        if (queue.countWaitingTasks(true)
+                >= (task.request.priority().isUrgent() ? MAX_WAITING_LONG_CHECKS_IF_URGENT : MAX_WAITING_LONG_CHECKS)) {
             handler.shedRequest(
                     task.request, "The request needs a long search, and all workers of the leader are busy");
             endTask(task);
@@ -265,6 +269,9 @@ final class CheckScheduler {
     /** Runs on a worker. */
     private void runAttempt(CheckTask task) {
         context.getTracer().changePhase(task.request.submission(), RequestPhase.WORKER_QUEUED, RequestPhase.SEARCHING);
+        if (isClosed || speculative.readLogTimeMs() > task.request.deadlineLogTimeMs()) {
+            return;
+        }
         try {
             var unused = workers.getContexts().runOn(speculative.getVersion(), state -> {
                 task.result = checkRequest(task, state);

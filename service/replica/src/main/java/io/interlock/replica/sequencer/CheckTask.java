@@ -21,7 +21,7 @@ final class CheckTask {
     /** The attempts that were outdated or blocked. */
     int repetitionCount;
 
-    /** Null if the latest attempt has exceeded its limit or thrown. */
+    /** Null if the latest attempt was skipped, has exceeded its limit or has thrown. */
     @Nullable
     CheckResult result;
 

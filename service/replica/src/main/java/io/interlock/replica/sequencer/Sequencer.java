@@ -296,11 +296,15 @@ public final class Sequencer {
     /** Shedding only at a user's turn would let the backlog of a user with several requests in each round grow. */
     private void shedDelayedRequests() {
         long nowMs = speculative.readLogTimeMs();
-        long maxDelayMs = delayLimit.getLimitMs(nowMs);
+
         for (QueuedRequest request : queue.removeExpiredItems(
-                queued -> nowMs - queued.arrivalLogTimeMs() > maxDelayMs, queue.getSize() - MAX_REQUESTS_PER_PASS)) {
+                queued -> nowMs - queued.arrivalLogTimeMs() > delayLimit.getLimitMs(queued.priority(), nowMs),
+                queue.getSize() - MAX_REQUESTS_PER_PASS)) {
             if (!answerWithoutDeciding(request)) {
-                shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
+                shedRequest(
+                        request,
+                        "The request waited more than " + delayLimit.getLimitMs(request.priority(), nowMs)
+                                + " ms at the leader");
             }
         }
     }

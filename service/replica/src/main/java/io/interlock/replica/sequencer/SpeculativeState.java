@@ -79,6 +79,7 @@ final class SpeculativeState {
         }
     }
 
+    /** Thread-safe. */
     long readLogTimeMs() {
         return clock.getTimeMs(context.getLoop().getMonotonicTimeNs());
     }

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,21 @@ public final class SafetyChecker {
         return completeVerdict(command, evaluateCommand(command, permit.id(), overriddenReasons), List.of());
     }
 
+    /** As {@link #recheckPermit}, for a dispatch that is refused anyway. It omits what concerns other permits if the rules pass. */
+    public Verdict recheckOwnRules(Permit permit, List<Reason> overriddenReasons) {
+        CommandRequest request = createRequest(tables.permits().getCommand(permit), permit.id(), overriddenReasons);
+        Verdict verdict = getResult(
+                Verdict.class,
+                List.of(request, overriddenReasons),
+                () -> Objects.requireNonNullElse(
+                        tables.grid()
+                                .getTopology()
+                                .getWorkspace()
+                                .runUntilRulesPass(() -> evaluateRequest(request, overriddenReasons)),
+                        new Verdict(List.of(), null, List.of(), List.of())));
+        return completeVerdict(request.command(), verdict, List.of());
+    }
+
     public CommandEvaluator getEvaluator() {
         return evaluator;
     }
@@ -199,13 +215,16 @@ public final class SafetyChecker {
     }
 
     private Verdict evaluateCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
-        CommandRequest request =
-                new CommandRequest(command, permitId, OverrideScope.collectWaivers(model, overriddenReasons), modes);
+        CommandRequest request = createRequest(command, permitId, overriddenReasons);
         boolean isTagged = tables.grid().getTopology().isTagged(command.device());
         return getResult(
                 Verdict.class,
                 List.of(request, overriddenReasons, isTagged),
                 () -> evaluateRequest(request, overriddenReasons));
+    }
+
+    private CommandRequest createRequest(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
+        return new CommandRequest(command, permitId, OverrideScope.collectWaivers(model, overriddenReasons), modes);
     }
 
     private Verdict evaluateRequest(CommandRequest request, List<Reason> overriddenReasons) {

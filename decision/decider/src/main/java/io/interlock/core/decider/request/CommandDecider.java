@@ -166,8 +166,11 @@ public final class CommandDecider {
         }
         new OrderDecider(context, user).requireApprovedStep(permit);
         List<Reason> reasons = new ArrayList<>(checkSectionVersions(tracked.record(), command));
-        Verdict verdict = checker.recheckPermit(permit, tracked.record().overriddenReasons());
-        reasons.addAll(applyOverride(verdict, tracked.record().overriddenReasons()));
+        List<Reason> overriddenReasons = tracked.record().overriddenReasons();
+        Verdict verdict = reasons.isEmpty()
+                ? checker.recheckPermit(permit, overriddenReasons)
+                : checker.recheckOwnRules(permit, overriddenReasons);
+        reasons.addAll(applyOverride(verdict, overriddenReasons));
         reasons.addAll(precondition.apply(command));
         if (reasons.isEmpty()) {
             reasons.addAll(checkDeliverability(command));

@@ -136,13 +136,14 @@ public final class Workspace {
 
     /** Returns the result of {@code check}, or null as soon as its command has passed its own rules. */
     public <T> @Nullable T runUntilRulesPass(Supplier<T> check) {
+        boolean wasStopping = stopsAfterRules;
         stopsAfterRules = true;
         try {
             return check.get();
         } catch (PassedRulesException e) {
             return null;
         } finally {
-            stopsAfterRules = false;
+            stopsAfterRules = wasStopping;
         }
     }
 

@@ -61,7 +61,9 @@ public final class ComponentLabels {
             for (int part : parts) {
                 mainPart = ++sizes[part] > sizes[mainPart] ? part : mainPart;
             }
-            otherNodes = IntStream.range(0, parts.length).filter(node -> parts[node] != mainPart).toArray();
+            otherNodes = IntStream.range(0, parts.length)
+                    .filter(node -> parts[node] != mainPart)
+                    .toArray();
         }
     }
 
