@@ -53,8 +53,8 @@ final class UncertainSupply {
         }
         temporary.or(permanent);
         if (!permanent.isEmpty()) {
-permanent.andNot(graph.markCertainRegion(graph.getSourceNodes()));
-}
+            permanent.andNot(graph.markCertainRegion(graph.getSourceNodes()));
+        }
         temporary.stream().filter(node -> !isUncertain(node)).forEach(permanent::clear);
         temporary.andNot(permanent);
         return new Losses(permanent, temporary);

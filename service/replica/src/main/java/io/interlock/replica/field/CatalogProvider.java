@@ -7,6 +7,7 @@ import io.interlock.core.api.GridSettings;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.ModelMemo;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.CatalogChanges;
@@ -15,6 +16,8 @@ import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.replica.commit.StateSummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * reports nothing until it has the current catalog, so one that has the previous catalog gets only the changes.
  */
 final class CatalogProvider {
+    /** The stations that differ between each proposed model and the catalog that it would replace. */
+    private static final ModelMemo<Map<String, List<Integer>>> PREPARED_CHANGES =
+            new ModelMemo<>(model -> new ConcurrentHashMap<>());
+
     private final Source source;
     private final @Nullable Source previous;
     private byte[] completeFrame = {};
@@ -38,7 +45,19 @@ final class CatalogProvider {
             return IntStream.range(0, model.getStations().size()).mapToObj(this::listPoints);
         }
 
-        boolean containsEntry(StationPoints entry) {
+        /** Compares every point of the grid, unless that was done for the same pair of catalogs. */
+        List<Integer> listChangedStations(Source base) {
+            return PREPARED_CHANGES
+                    .getValue(model)
+                    .computeIfAbsent(
+                            base.getCatalogId() + ">" + getCatalogId(),
+                            key -> IntStream.range(0, model.getStations().size())
+                                    .filter(station -> !base.containsEntry(listPoints(station)))
+                                    .boxed()
+                                    .toList());
+        }
+
+        private boolean containsEntry(StationPoints entry) {
             int station = model.getStations().findIndex(entry.station());
             return station != IdIndex.ABSENT && listPoints(station).equals(entry);
         }
@@ -71,6 +90,11 @@ final class CatalogProvider {
         return source.getCatalogId();
     }
 
+    /** Compares this catalog with that of a proposed model now, because telemetry pauses from its activation until gateways have the changes. */
+    void prepareChanges(String modelHash, GridModel model) {
+        var unused = new Source(modelHash, model, source.liveVoltagePercent()).listChangedStations(source);
+    }
+
     boolean describesState(StateSummary state) {
         GridSettings settings = state.settings();
         return source.modelHash().equals(state.modelHash())
@@ -96,8 +120,8 @@ final class CatalogProvider {
         return new CatalogChanges(
                 getCatalogId(),
                 base.getCatalogId(),
-                source.streamStations()
-                        .filter(entry -> !base.containsEntry(entry))
+                source.listChangedStations(base).stream()
+                        .map(source::listPoints)
                         .toList(),
                 base.model().getDefinition().stations().stream()
                         .map(ModelDefinition.Station::id)

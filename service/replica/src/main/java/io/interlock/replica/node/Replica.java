@@ -19,6 +19,7 @@ import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.commit.StateSummary;
+import io.interlock.replica.field.CatalogPreparer;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
@@ -124,6 +125,7 @@ public final class Replica implements LogListener {
         context.committed().addEntryListener(observations::handleEntry);
         context.committed().addListener(observations);
         context.committed().addListener(new SupervisionMetrics(context));
+        context.committed().addListener(new CatalogPreparer(context));
         receipts = new ReceiptListener(context.committed(), loop, environment.backgroundExecutor(), router);
         context.committed().addListener(receipts);
     }

@@ -3,6 +3,7 @@ package io.interlock.replica.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.GridSettings;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -26,6 +27,20 @@ class CatalogProviderTest {
         assertThat(changes.baseCatalogId()).isEqualTo(first.getCatalogId());
         assertThat(changes.changedStations()).extracting(StationPoints::station).containsExactly("B");
         assertThat(changes.removedStations()).containsExactly("C");
+    }
+
+    @Test
+    void ignoresChangesThatWerePreparedForAnotherThreshold() {
+        GridModel model = createStations().addSensor("b.VT", "b1").buildModel();
+        StateSummary state = new StateSummary(1, 1, 1, 0, 3, null, model, "same", null, 0);
+        CatalogProvider active = new CatalogProvider(state, new GridSettings(30), null);
+        active.prepareChanges("same", model);
+
+        byte[] frame = new CatalogProvider(state, new GridSettings(40), active).encodeCatalog(active.getCatalogId());
+
+        assertThat(((CatalogChanges) BinaryCodec.decode(frame, ReplicaToGateway.class)).changedStations())
+                .extracting(StationPoints::station)
+                .containsExactly("B");
     }
 
     @Test

@@ -67,8 +67,8 @@ public final class ReplicaProcess implements AutoCloseable {
     private static final long SHUTDOWN_STEP_TIMEOUT_SECONDS = 2;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Archiving, a snapshot, two model compilations, the alarm scan and shadow observations can run at once. */
-    private static final int BACKGROUND_THREAD_COUNT = 6;
+    /** Archiving, a snapshot, two model compilations, a catalog comparison, the alarm scan and shadow observations can run at once. */
+    private static final int BACKGROUND_THREAD_COUNT = 7;
 
     /** Each worker adds an evaluation context, whose permit index must follow every change. */
     private static final int MAX_WORKER_COUNT = 8;

@@ -50,7 +50,8 @@ public final class IsolationPlanner {
                 device -> graph.isBreaker(device)
                         || (isFurtherOut
                                 && graph.mayConduct(device)
-                                && !plan.getRestrictions().isOperable(device)));
+                                && !plan.getRestrictions().isOperable(device)),
+                MAX_ZONE_NODE_COUNT);
         IntSet ownBays = graph.collectRegion(
                 equipment.getNodes().intStream(),
                 device -> graph.isBreaker(device)
@@ -93,8 +94,9 @@ public final class IsolationPlanner {
             }
         }
         return zone.size() <= MAX_ZONE_NODE_COUNT
-                || plan.reportObstacle("The smallest zone that can be isolated has %d nodes; the limit of a plan is %d."
-                        .formatted(zone.size(), MAX_ZONE_NODE_COUNT));
+                || plan.reportObstacle(
+                        "The smallest zone that can be isolated has more than %d nodes, which is the limit of a plan."
+                                .formatted(MAX_ZONE_NODE_COUNT));
     }
 
     /** Fails early if no sequence could help, as when only a breaker separates a load that can back-feed. */

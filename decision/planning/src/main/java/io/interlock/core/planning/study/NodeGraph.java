@@ -185,6 +185,13 @@ public final class NodeGraph {
         return region;
     }
 
+    /** As {@link #collectRegion(IntStream, IntPredicate)}, but stops once the region has more than {@code maxNodeCount} nodes. */
+    public IntSet collectRegion(IntStream start, IntPredicate isPassable, int maxNodeCount) {
+        IntSet region = new IntLinkedOpenHashSet();
+        searchRegion(start, isPassable, node -> region.add(node) && region.size() > maxNodeCount);
+        return region;
+    }
+
     /** As {@link #markRegion} through the closed switches, for a region that may be the whole grid. */
     public BitSet markCertainRegion(IntStream start) {
         return ComponentLabels.labelCertain(topology).markReachableNodes(start);

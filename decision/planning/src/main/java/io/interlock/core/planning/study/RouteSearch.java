@@ -18,11 +18,12 @@ public final class RouteSearch {
     public static final long IMPASSABLE = -1;
 
     /** Free edges go first, so all nodes that they join share the route into them. */
-    private static final Comparator<QueueEntry> QUEUE_ORDER = (first, second) -> first.hop().cost() != second.hop().cost()
-            ? Long.compare(first.hop().cost(), second.hop().cost())
-            : first.edgeCost() != second.edgeCost()
-                    ? Long.compare(first.edgeCost(), second.edgeCost())
-                    : Integer.compare(first.sequence(), second.sequence());
+    private static final Comparator<QueueEntry> QUEUE_ORDER =
+            (first, second) -> first.hop().cost() != second.hop().cost()
+                    ? Long.compare(first.hop().cost(), second.hop().cost())
+                    : first.edgeCost() != second.edgeCost()
+                            ? Long.compare(first.edgeCost(), second.edgeCost())
+                            : Integer.compare(first.sequence(), second.sequence());
 
     private final Int2ObjectMap<Hop> hops = new Int2ObjectOpenHashMap<>();
     private int target = IdIndex.ABSENT;

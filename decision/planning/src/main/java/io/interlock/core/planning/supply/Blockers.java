@@ -1,6 +1,5 @@
 package io.interlock.core.planning.supply;
 
-import java.util.BitSet;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.schedule.SupplyPlan.Cause;
@@ -12,6 +11,7 @@ import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -82,9 +82,9 @@ public final class Blockers {
                         && !canOpen(device)
                         && graph.getTerminals(device).allMatch(isAvailable));
         region.intStream().filter(isAvailable).forEach(node -> {
-nodeBlockers.put(node, blocker);
-blockedNodes.set(node);
-});
+            nodeBlockers.put(node, blocker);
+            blockedNodes.set(node);
+        });
         return true;
     }
 

@@ -1,8 +1,8 @@
 package io.interlock.core.planning.supply;
 
-import io.interlock.core.model.Adjacency;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;

@@ -237,6 +237,19 @@ class PlannerTest {
         assertThat(grid.listAbnormalSwitches()).hasSize(9).contains("S2.132.L1.Q8");
     }
 
+    @Test
+    void stopsTheSearchOfAZoneAtItsLimit() {
+        TestNetworkBuilder network = new TestNetworkBuilder().addSource("G", "n1000");
+        for (int index = 0; index < 1_000; index++) {
+            network.addBreaker("Q" + index, "n" + index, "n" + (index + 1), Position.CLOSED);
+        }
+
+        Plan plan = new SimulatedGrid(network.buildDefinition())
+                .createPlan(ISOLATE_AND_EARTH, PlanRequest.Equipment.BUSBAR, "n0");
+
+        assertThat(plan.obstacle()).contains("more than 500 nodes");
+    }
+
     /** G - bus -[Q1]- -[Q0]- near ==== L ==== far -[F0]- load D, which could back-feed through its breaker */
     @Test
     void claimsNoIsolationWhereOnlyABreakerSeparatesALoad() {
