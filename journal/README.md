@@ -74,6 +74,7 @@ One file for each design decision, with the options that were tried, and one for
 - [The replicated state machine](state-machine.md)
 - [A state thread that only orders and decides](state-thread.md)
 - [One writer and immutable versions](state-versions.md)
+- [Large models in the archive](model-chunks.md)
 - [The cost of a step](step-cost.md)
 - [Latency of the proof kernel in a cluster](storm-latency.md)
 - [Alarms, movements and shadow observations](supervision.md)

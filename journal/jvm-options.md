@@ -117,3 +117,23 @@ or dispatch over 250 ms and p99.9 57 ms, against 276 and 102 ms on other hosts b
 
 Two causes showed. A leader that is still loading its snapshot hands over to a replica that has finished, which is intended. The
 first young collections of a replica took 50 to 65 ms on shared cores, so a replica now waits three timeouts until its warm-up ends.
+
+## Large models
+
+**Problem.** At 4,200 stations the leader was paused for 4 to 14% of the time. It allocated 450 MB/s in the restoration, and no site had more than 5% of that. Copying took three quarters of a young
+pause, and a mixed one copied up to 62 MB. Samples of the survivors were mostly log payloads, the records of contracted stations and pooled search arrays, which all outlive the next pause too.
+Retained versions and the verification queue were not among the frequent ones.
+
+Each pair alternated three times on an idle machine with 32 cores, under routine load with a model update. The second pair also had 300 consoles.
+
+| Replicas on | Leader's pauses: share, %; longest, ms | Requests' p99, ms | CPU s of all replicas in 20 s |
+| --- | --- | --- | --- |
+| G1 as above (3569b03f) | 6.2, 4.9, 6.1; 33, 31, 36 | 120, 193, 77 | 170, 195, 192 |
+| Generational Shenandoah with huge pages, in the same heap | 0.2, 0.2, 0.1; 6, 8, 3 | failed, 281, 116 | 299, 364 (in 24 s), 285 |
+| G1 as above, with consoles | 7.2, 10.2, 9.7; 35, 39, 52 | 143, 313, 232 | 244, 299, 297 |
+| **G1 with 8 threads, no aging, and more mixed pauses** | 6.7, 6.5, 6.3; 29, 27, 26 | 312, 55, 84 | 294, 270, 283 |
+
+Shenandoah's threads took 0.6 cores of each replica, its barriers doubled the work of the optimizing compiler, and the state thread was busy for 65% of the time instead of 52. The shared machine
+was then saturated, so the result may differ on separate hosts, and after the first minutes. To repeat it, replace the collector and heap options by `-XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational
+-XX:ConcGCThreads=2 -XX:-ClassUnloading`, with `-Xmx` equal to `-Xms`. We chose it over ZGC because it keeps compressed references, huge pages and the AOT cache.
+The three changes to G1 were not timed separately. Compact object headers were not tried: every process that shares the AOT cache would need them.

@@ -18,17 +18,45 @@ the allocation in MB. The machine was overloaded, and an idle one is probably mu
 
 **The search index.** Estimates: one lowercase text of all elements takes 22 to 40 MB and 10 to 20 ms to scan, and posting lists of trigrams take more memory. We built a bit-sliced
 signature file instead: a Bloom filter of 4,096 bits for each 128 elements, about 4 MB in all. The old filter still checks each candidate, so results and their order are unchanged.
-**The first search of each model builds it, in 1.2 s,** and other searches wait for that on the threads that previews use too.
+Building it takes 1.2 s, so a thread does that for the active and each proposed model. It also selects the candidates when a name is resolved, which then takes 0.5 ms.
 
 **Event streams.** With those changes, streams were still silent for 7 s, and failed 800 times in 20 s. The overview filled each round of 200 ms, and a round gave each stream one batch of 128 kB
 of the log. That is slower than the log grows, so streams counted as replays, which wait for idle time. Now a live stream takes batches until it has 16 kB of its own events,
 and a slow round is followed by as much idle time.
 
-**The plan misses its target of 20 ms.** It spent 70% in six searches of the whole grid, and 16% in indexing the permits for a new context. Together, depth-first order, flat statuses,
-two searches made conditional and borrowing the warm context took it from 540 to 393 ms; bit sets in `SideEffects` then gave 263. What remains:
+**The plan** spent 70% in six searches of the whole grid, and 16% in indexing the permits for a new context. Together, depth-first order, flat statuses,
+two searches made conditional and borrowing the warm context took it from 540 to 393 ms; bit sets in `SideEffects` then gave 263.
 
-- `VoltageFollower`, `SideEffects` and `UncertainSupply` each mark the supplied nodes of the whole grid before the first step (41%). They need lazy, local answers, as `LocalColoring` gives.
-- The check of a portable earth visits every permit without a support (30%).
+## Labels by station
 
-**Next.** Make those three classes local. A slow preview spends 64% in `LocalColoring`'s searches on single nodes, which the station contraction could shorten.
-Advance the overview by the changed keys, build the search index at a model's proposal, and use it in `ElementResolver`, which still scans the model for a name.
+Plans, the overview and the alarm scan all need the components of the whole grid. We had planned lazy, local answers for plans. That would have changed which nodes a study de-energizes, because one rule
+asks whether any indirect infeed exists, and it would have helped neither of the others. Instead `ComponentLabels` keeps each station's own components from the latest labeling, relabels the stations
+in which a switch differs, and joins the parts by union-find. Its results are those of a plain search. It compares bit sets of the conducting switches, so it needs no change log, and any version can follow any other.
+That pass is still linear in the grid, at about 1 ms.
+
+The same command on a busy machine, as median; 90th percentile in ms. Each row adds to those above it.
+
+| Change | Plan of one line | Preview | Overview round | Alarm scan |
+| --- | --- | --- | --- | --- |
+| Before | 263 | 0.5; 36 | 129 | |
+| Labels by station, and features only from active points | 126; 219 | 0.7; 36 | 35 | 83 |
+| A plan checks isolation without conflicts; previews list 2,000 changes; no views of empty groups | 35; 120 | 0.4; 21 | 26 | 35 |
+| Pooled visited sets; earth facts restored after an overlay | 42; 146 | 0.4; 8 | 16 | 47 |
+
+- **The check of a portable earth** listed the obligations of every permit, several times for each plan. A plan places no tag, so it now asks only the rules. `AddTag` still pays about 5 ms at 4,200 permits.
+- **The slow previews** closed an earth on a live line. That recolors a whole voltage level, which was a response of many megabytes. The overlay also erased the knowledge that the grid has no
+  earth, so the next previews flooded it. Our first fix of that did nothing: the same device was repaired once as the previous one, before the flag was set.
+- **With many silent stations,** the zone for "further out" was the whole grid, and took 64% of all plans in an overloaded cluster. The search now stops at the limit of a plan.
+- The event hub alternates between two contexts. Each round had created one, with cold local colors.
+- One account had 256 streams, so 300 consoles that share it did not all get one. The limit was never by address.
+
+With 300 consoles and a model update on an idle machine, no read or stream failed in six runs. In the three with the final collector settings, the medians were 69 to 80 ms for a plan, 8 to 12 for a preview,
+and 6 to 10 for a station view or search. Their p99 was 40 to 1,200 ms, probably from the activation, after which the contexts for queries are rebuilt.
+
+## What stands in the way
+
+- **A line's plan misses 20 ms.** Its profile is flat: a third labels and marks the grid five times, a quarter checks its steps and their alternatives, and a sixth searches for the supply after each opening.
+- **A whole-grid supply plan misses 1 s.** `SupplyPlanTimings 4200 1` took 3.1 to 4.1 s once warm, on the busy machine, for 16,554 steps. The checks of those steps take 40%, at about 0.1 ms each, and
+  the route searches 20%. Only planning the separate dead areas in parallel could reach the target.
+- The overview and the scan still visit every node, in tight loops. Reusing the summaries of unchanged stations is the next step.
+- Give the contexts for queries spares for a proposed model, as the workers have.

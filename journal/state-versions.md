@@ -100,8 +100,12 @@ the profile above, which has no trips. The cluster's profile shows that this was
 2. **Reuse a worker's regions** if their recorded reads agree, as `RuleCheck` does for the command's own rules. That covers the searches of single nodes, about half of the 34 points. Contracted ones need supports that name components.
 3. **Write notes, basis and the encoded proof on a worker,** on the exact predecessor, and replace the entry before it is encoded, as a delegated refusal does. Step 1 includes this.
 
-**Staleness is still stored by point.** If all 4,200 stations turn stale in one entry, that takes 67 ms, and the next check 63 ms. Storing it by station would remove only the first part, and add a load to every read of a status. The second part compares the supports of all permits again.
+**Staleness is still stored by point, and a simultaneous silence stalls the state thread.** With grid-following sources, on a busy machine and under a profiler, half of 4,200 stations
+turning stale in one entry took 53 ms, and the next check of a context 117 ms. Three quarters of the second part were the permit index, which since visits the watchers of each block once, not for each key.
+The first part is 250 ns for each point, without a dominant step: the reading, its status, its retained value, the versions of its sections and its recent movement. A status by station would remove only the
+first two, and add a load to every read of a search, so we did not build it. Each station has its own timer, and probes are 200 ms apart, so a real silence probably spreads that work over several entries;
+that was not measured. To remove it, retained readings and section versions must be stored by station too, as one loss version that their readers combine with the point's own.
 
-**The model is still in each snapshot and in one log entry.** Naming it by its hash needs a format level and a transfer of blobs between replicas.
+The model has [left the snapshots](model-chunks.md).
 
 **Also open:** searches and delegated refusals still have separate threads, and the packages `table` and `supervision` each have over 20 classes.
