@@ -1,8 +1,7 @@
 # The field path
 
-**Status.** Gateways in production still run the *exchange path* (`gateway.eventexchange`). The *owner path* (`gateway.owner`, `state.ownership`)
-runs only in simulations, which set `Gateway.Environment.recordDisk`. Both use one driver interface and one `CommandTracker`.
-[The switch](#the-switch) lists what remains. The owner path is not yet better for the default station profile: see [Measurements](#measurements).
+**Status.** Gateways run only the *owner path* (`gateway.owner`, `state.ownership`). The replicas keep the *exchange path* of 4.0.0 for the upgrade.
+[Next steps](#next-steps) lists what remains.
 
 ## Problem
 
@@ -25,13 +24,13 @@ the start itself, or for a `shared` queue the previous owner's lease of 2 s plus
 
 | Rule | Content | Code |
 | --- | --- | --- |
-| R1 | The leader logs `GrantOwner`. Only the latest stream of the current epoch changes readings. Other records add movements and command results. | `StationOwners`, `OwnershipAgent`, `StreamApplier` |
+| R1 | The leader logs `GrantOwner`. Only the latest stream of the current epoch changes readings. Other records add movements, command results and contradictions. | `StationOwners`, `OwnershipAgent`, `StreamApplier` |
 | R2 | A grant, a new stream, an overflow or an RTU restart is a gap: the station is unknown until a poll that was sent C after both the gap and the fence (the *quarantine*). | `ReadingInterpreter` |
-| R3 | A value is known if a poll returned it and the retained event agrees. An event stays until a poll agrees that was sent C after it. A contradicted value stays unknown across gaps. | `ContactInterpreter`; also in the exchange path |
+| R3 | A value is known if a poll returned it and the retained event agrees. An event stays until a poll agrees that was sent C after it. A contradicted value stays unknown across gaps. | `ContactInterpreter` |
 | R4 | A frame is acknowledged when its records are committed, or synced if the window is full or t2 expires. Never from memory. | `FrameAcknowledger`, `StreamWriter` |
-| R5 | An equal position and time tag is a duplicate. A movement is `EVENT`, `INFERRED` from a reply, or `POSSIBLE`. Tags order nothing. | `MovementRecorder` |
+| R5 | An equal position and time tag is a duplicate. A movement is `EVENT`, `INFERRED` from a reply, or `POSSIBLE`. Tags order the history, and never a reading. | `MovementRecorder` |
 | R6 | A command is synced before its first frame, and never sent twice. Movements are attributed by their order in its stream. | `CommandTracker`, `SwitchEventReporter` |
-| R7 | With `mirrorsOriginator`, only data between the matching confirmation and termination proves freshness. | `Poller`; also in the exchange path |
+| R7 | With `mirrorsOriginator`, only data between the matching confirmation and termination proves freshness. | `Poller` |
 
 ### Choices made while building
 
@@ -52,7 +51,8 @@ retained events, and acknowledges nothing more, so the RTU repeats the rest. The
 An answered poll was chosen over STOPDT, because it needs nothing new from the driver or the RTU. The station is still unknown until the successor's first poll,
 which voids its permits but keeps its releases.
 
-A `perConnection` RTU needs both connections started at once. That is in the model, but not built. A `shared` RTU has no handover.
+A `perConnection` RTU hands over to its [listening standby](#what-the-first-version-lost). A `shared` RTU has no handover, and neither has one whose `exclusive` is only the default:
+nobody has attested that it repeats events. A handover expires after 8 s of log time, because a restarted gateway may start without a leader after 10 s.
 
 `testing/field-model/field_model.py` enumerates one switch, two gateways and the log. A full run takes minutes, and CI does not run it.
 
@@ -64,26 +64,53 @@ A `perConnection` RTU needs both connections started at once. That is in the mod
 | Without the retained events | | A wrong reading |
 | On another connection; without the answered poll; during a gap; without the overlap | | Each loses a change outside a logged gap |
 
+## What the first version lost
+
+It lost 283 of 834 trips on the default profile, against 63 of the exchange path, and 93 against 50 on `perConnection`.
+
+| Cause | Options | Chosen |
+| --- | --- | --- |
+| The simulator had no shared queue: its "shared" RTU gave each event to both connections, and kept none in between. That flattered two polling gateways. | | `SHARED_QUEUE`. On it the exchange path has wrong readings. |
+| A `perConnection` RTU repeats nothing, so the 2 s until a silent owner is replaced were lost. | A shorter timeout only narrows that. Uploading the standby's events at once needs the merger again, and puts them ahead of a command's confirmation. | **A listening standby.** It starts its connection, never polls, and keeps events in memory. At a grant it reports those since the last watermark, as a backlog. It has then seen every event for C, so the takeover needs no quarantine. |
+| An expired lease closed the connection, so 2 s without a leader cost 25 s. | | **It only stops the acknowledgements.** The RTU then ends the connection within t1, as after a lost close. An outage under t2 causes no gap. |
+| A station that lags for both gateways looked like a dead link. Each grant closed the previous connection, so that none lasted. | Test frames from every standby all the time take a tenth of a 9.6 kbit/s line. | **The standby tests its link on request,** before it replaces an owner that is only silent. |
+
+Recording a newly tagged event that equals the known position as `POSSIBLE` was planned, and dropped: a refresh looks the same, so every gap would invent trips.
+
+### Doubled trips
+
+A reply overtakes a refresh of the old position, which then looked like a close, and the real event like a second trip. R5 without any order of tags cannot tell that from a real close.
+`MovementRecorder` now keeps all uncompleted inferences, lets events complete them in order, and ignores an event against them if its tag is older than the reading's upload.
+An event of a backlog or of a previous owner is placed among the stored ones by its tag. A wrong clock can only double or drop a line of history.
+The first attempt compared tags with the leader's wall clock, which the simulation rightly sets wrong by a day. The gateway's clock is the one that stations follow.
+The gateway reports no event that repeats its previous one; before, each refresh was a record.
+
+### What a second reader found
+
+| Finding | Fix |
+| --- | --- |
+| A contradiction that a replaced owner had not committed was dropped, and a frozen cache was believed | Late records update the stored contradictions, and the grant carries them to the running stream, which corrects those that its own events supersede. A first version never let a late record end one, and left a point unknown when a trip and its reclose came in two uploads |
+| t1 runs only while a frame is unacknowledged, so a dead owner's connection could outlast the fence by t3 | On `shared`, the latest frame is never acknowledged. With w = 1 the fence includes t3 |
+| Discarding a retained event after two different ones before the fence also discarded that of an ordinary movement | Only an older tag shows that a shared queue has reordered them |
+| A gap discarded the readings that permits retain; a stream without a command delay passed for a station link; a handover forgot undecodable data | Each is fixed where it arose |
+
+## Upgrade
+
+An upgraded gateway dials nothing under a leader of level 4, and gets no grant while a gateway of 4.0.0 for that station is connected. The first grant converts the leader's
+event log into `Relay` records, and the logged unconfirmed events into contradictions. Closing the session of an old gateway that returns would not stop its polls, and it would take
+a shared queue's events. So it gets a catalog without its stations. An old gateway that is only cut off from the replicas cannot be fenced.
+
+With the 4.0.0 binaries and an absent SCADA, 100 of 100 events that were sent during the upgrade of all five processes arrived once and in order. That run found that
+the connection report had a field that a level-4 leader rejects, which no simulation had shown.
+
 ## Measurements
 
-`FieldPathComparison` with `-Dsimulation.seedCount=100`: one breaker trips and recloses during 60 s of random faults, 834 times in all for each row.
-Times are simulated, and count only while there is a leader. A wrong reading is a known one that has differed from the breaker for 2.1 s.
+`FieldPathComparison` with `-Dsimulation.seedCount=100`: one breaker trips and recloses during 60 s of random faults, 834 times in all for each row. The exchange path ran at 3569b03f.
+Times are simulated, and count only while there is a leader. A wrong reading is a known one that has differed from the breaker for 2.1 s, sampled every 20 ms.
 
-| RTU | Path | Lost trips | Surplus trips | Station not fresh, s | Wrong readings |
-| --- | --- | --- | --- | --- | --- |
-| `perConnection`, no cache | Exchange | 50 | 0 | 656 | 0 |
-| | Owner | 93 | 2 | 909 | 0 |
-| `exclusive`, image of 5 s ago | Exchange | 99 | 0 | 901 | 0 |
-| | Owner | 45 | 0 | 2,136 | 0 |
-| Default profile (`shared`, C = 10 s), image of 5 s ago | Exchange | 63 | 0 | 652 | 0 |
-| | Owner | 283 | 0 | 6,111 | 0 |
+@TABLE@
 
-Lost and surplus trips are differences of counts in each seed, so one can hide the other. The first run, of 24 seeds, found wrong readings in the exchange path, which are
-[fixed](unconfirmed-events.md#an-agreeing-reply-can-be-a-coincidence).
-
-The owner path loses fewer trips only where the RTU keeps its events for the next connection. The simulated RTU of the other rows keeps none while nobody is connected,
-and the simulator has no true `shared` queue. The losses were not traced. The likely causes are that time without a connection, which the lease lengthens, and that
-`MovementRecorder` drops an event that equals the last known position, even with a new tag after a gap.
+Lost and surplus trips are differences of counts in each seed, so one can hide the other.
 
 `OwnerTakeoverSimulationTest` asserts how long a station is unknown:
 
@@ -93,11 +120,16 @@ and the simulator has no true `shared` queue. The losses were not traced. The li
 | Takeover, default profile | 27 to 28 s |
 | Planned handover | Under 0.2 s |
 
-Before the handover was added, 216 seeds of `RandomFaultSimulationTest` passed on the owner path. It has never run in a real process, against lib60870, or under load.
+lib60870 2.4.0 served three stations, with one gateway killed, stopped and paused in turn, and a trip and reclose at each fault. All 10 movements of each station were recorded once.
+After 2,000 events into its queue of 100, the readings were right.
+
+| Its mode, and the profile | Fresh after a kill, s | After SIGTERM | After SIGSTOP |
+| --- | --- | --- | --- |
+| One redundancy group; `exclusive`, C = 0, `mirrorsOriginator` | 0.2 | 0.3 | 2.1 |
+| A group for each connection; `perConnection`, C = 0 | 0.1 | 0.7 | 1.9 |
+| One redundancy group; the default | 27.2 | 28.1 | 28.9 |
 
 ## Assumptions about IEC 104 that were wrong
-
-These fixes are in use on both paths.
 
 | Finding | Fix | Limit of the test |
 | --- | --- | --- |
@@ -107,26 +139,13 @@ These fixes are in use on both paths.
 | A second TLS 1.2 renegotiation closed the connection | The cause was BoringSSL, so TLS 1.2 links use the JDK's provider | |
 | Certificates needed `urn:interlock`, and the cipher suites were fixed | The settings `certificate` and `cipherSuites` | Only with a CBC suite: the JDK's policy disables DHE and RSA key exchange |
 | Replies were thought to have no request id | `mirrorsOriginator` | Only against the simulator |
+| lib60870 drops events without an overflow signal | Polls correct the readings, and the docs state the limit | `SILENT_OVERFLOW`, and lib60870 itself |
+| Cause 11 (remote command) was unused | It proves a command's movement, also across a takeover. Cause 12 (local command) stays unused: such an opening counts as a trip anyway | |
 
-Two remain. lib60870 drops events without an overflow signal, and repeats none from a per-connection queue. Causes 11 and 12 (remote and local command) are unused evidence for R6.
+## Next steps
 
-## The switch
-
-Steps 1 to 7 can each land while the exchange path runs. Step 8 is one commit.
-
-1. **Settle the default profile.** Give the simulator a `shared` queue that keeps events, and trace the lost and surplus trips above. Record a newly tagged event that equals the
-   last known position after a gap as `POSSIBLE`. Test the sequence of [overflow-repeats-trip](bugs/overflow-repeats-trip.md), with its refresh of an old position.
-   Then decide whether 27 s for each takeover is acceptable, or whether an upgrade must require an attested profile.
-2. **Process.** Add `dataDirectory` to the gateway's configuration and to the generated deployments. `GatewayProcess` locks it, passes it as `recordDisk`, and on a stop calls
-   `Gateway.advanceHandover` until that is true or a timeout expires. Raise an alarm for a failed disk, which is now only logged, and prefer the other gateway.
-3. **SCADA proxy.** Add the records `Relay` and `RelayCursor`, and a replicated buffer of 10,000 status ASDUs for each station, which a new owner sends first. Without a leader, start a connection
-   on the SCADA's STARTDT, at most once a minute, send no switch command on it, and let a later grant adopt it. A handover must expire before a restarted gateway may start that way: the model assumes it.
-4. **Restore.** Keep switches pending until both gateways have listed their open commands. `CommandAccepted` is written for this, but nothing reads it.
-5. **Operators.** Show a quarantine's reason and end in the console and in refusals: it is now a link problem with the status `UNREACHABLE`. Show `Movement.source`.
-   Add `interlock stations probe`, which measures a profile.
-6. **Handover for `perConnection`,** as in the model. Then let a handover keep permits. Give the station link the write-ahead log.
-7. **Migration,** at format level 5. When the last old gateway stops, the leader grants all stations, converts `EventLogStore` into `Relay` records and unconfirmed events into contradictions,
-   and rejects old gateways. A gateway that is upgraded too early waits, and says why. Test it with the 4.0.0 binaries.
-8. **Switch.** Make `recordDisk` mandatory. Delete `gateway.eventexchange`, `EventReplicator`, `EventLogClient`, `PeerEventLogs`, `PeerGateways` and their tests. Turn the expected failures
-   of the bugs that this removes into assertions, and rewrite docs/stations.md and docs/proxy.md. Run the fault check with 200 faults, lib60870 and the benchmarks first.
-9. **One release later,** delete the replicas' `EventLogStore`, `StreamMerger`'s merging of IEC 104 streams, `MovementSequence` and `TakeoverEvidence`.
+1. Give the station link the write-ahead log. If it used record streams, `ChangeStream`, `ActiveStreams` and `BatchWindow` could go, and history-2 with them.
+2. Let a handover keep permits.
+3. Spread the owners over both gateways. After a rolling restart one gateway owns every station, so its failure makes all of them unknown.
+4. Send a new leader the connection states in parts. With thousands of IEC 104 stations, one message occupies its state thread.
+5. One release after 5.0.0, delete the replicas' `EventLogStore`, `StreamSelector`, `OldGateways`, the unconfirmed events of `StationDiagnoses`, `StreamMerger`, `MovementSequence` and `TakeoverEvidence`.

@@ -21,6 +21,68 @@ Only the chosen designs were built. The alternatives below were rejected by argu
 | When is the old gateway stopped? | After the new one's STARTDT is confirmed | Before: a silent RTU would cause a takeover every 2 s. |
 | Does a second SCADA connection evict the first? | No; each started one has its own queue. | As in a redundancy group: a faulty master would then harm the other. |
 
+## The proxy on the owner path
+
+Release 4.0.0 copied buffered events from memory to memory, between the gateways and the leader, in about 1,500 lines, and still lost them in five listed ways.
+With [one owner](field-path.md) they are records. `gateway.relay` has what no protocol affects: the buffer, its records, the fetch of a backlog, and the life of a
+switch command. `gateway.proxy` has IEC 104: the link, the routing of responses, and the encoding. An architecture test keeps them apart.
+
+Only the chosen designs were built.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What is replicated? | Status events | Measurements too: they are the unreduced telemetry. They have their own capacity, because 357 a second displaced a trip in 28 s. |
+| How does a cursor name an event? | By the number of events that still wait | Sequence numbers: inherited events would need renumbering, and a dropped one could not be found. |
+| How does a new owner get the buffer? | It appends `RelayStarted`, and fetches what that record has inherited, 256 KiB at a time | With the grant: grants go to every gateway, and the buffers of 420 absent SCADAs exceed a frame. The last records of the old connection would be late, too. |
+| When is a late event missed? | If its stream has had no record for 5 s, and no cursor has passed it | At the end of its batch: the acknowledgement is often in the next one. At a last record: a crash writes none. |
+| Does the SCADA get late events? | No. They go to the journal, with an alarm. | Followed by the current value: a breaker would briefly show an old position. No gateway knows what another has sent. |
+| Does a start without a leader send the gateway's own older events? | No | The other gateway may have served the SCADA in between ([proxy-14](bugs/proxy-14-old-event-after-newer.md)). This is a loss against 4.0.0, whose gateways could ask each other. |
+| What adopts such a connection? | The leader's activation, after a new grant | Any own grant: it can be outdated, and its refused marks would close the SCADA's connection. |
+| When may a restarted gateway start so? | After 10 s, or once its recovered records are committed and no handover is open | At once: it would take the events that the successor of its own handover expects. Always 10 s: a new cluster that lost its quorum left the SCADA blind. |
+| Do gateways still talk to each other? | One advisory message, `PeerStatus` | Nothing: an isolated gateway cannot tell its partition from a lost quorum. It would keep the SCADA and refuse its commands, or evict the owner once a minute. |
+
+`ProxyRandomFaultTest` checks, under twelve kinds of faults, that each acknowledged event reaches the SCADA or the journal, that no connection gets events out of order,
+and that the RTU gets only dispatched commands, each once. A lying peer and a partition between the gateways are two of the kinds.
+
+**What went wrong.** Moving the tests found these faults of the owner path:
+
+| Symptom | Cause |
+| --- | --- |
+| Shadow mode observed nothing | `ShadowObserver` read the content of telemetry entries. It now reads the changes that any entry has applied. |
+| An opening was undeliverable until the first reply of a new connection | The first mark overtook the report of the link, and was not repeated. |
+| An opening at a station that had been silent was lost | The standby's link test succeeded first, and the grant closed the connection with the select on it. |
+| A contact in travel read `UNCONFIRMED` after a takeover, which has weaker rules | A contradiction stored only the contradicted value. |
+| Two addresses became suspect at a lagging station | A trip from before a command arrived after its dispatch ([lagging-station-records](bugs/lagging-station-records.md)). |
+
+**Weaker than 4.0.0.** A cache that is older than the profile says is believed while the contradicting event is only on the disk of a replaced gateway
+([known bug 3](bugs/known-bug-10-buffered-events.md)). The first version of late contradictions locked a switch that a later stream had seen move back, so the state now orders streams.
+
+## The restore
+
+A restore can lose a dispatched command that IEC 104 cannot list ([operations-2](bugs/operations-2-restore-forgets-command.md)). The replicated `RestoreWindow` therefore makes every switch
+pending, and each gateway's `OpenCommands` only shortens that. A missing message then costs time, and no safety.
+
+| Rejected | Why |
+| --- | --- |
+| The owner adds the pending switches, from lists that the leader relays | A lost message would leave a switch known. |
+| Reading `CommandAccepted` from the write-ahead log | Committed files are deleted, and a restore loses exactly such commits. A gateway states its uptime instead. |
+| Counting in plain log time | A jump of 31 s would end the window early. Its origin moves with each jump. |
+
+A third gateway that was added after the backup, and is down after the restore, is not awaited.
+
+## Measuring a profile
+
+`interlock stations probe` is in the CLI, so that no gateway loads it. It takes events that an owner would then lack without a gap, so it refuses a station that a gateway serves.
+It recommends `exclusive` only if an unacknowledged event is repeated, because a handover relies on that. A frozen cache agrees with every second event, so a change
+that no poll has shown prevents any recommendation.
+
+## Next steps
+
+- A DNP3 proxy needs a `RelayFrame`, a `SwitchCommands.Responder`, and its own link. `ScadaProxy`'s admission of connections and `RequestRelay`'s fairness are still written for IEC 104.
+- Make the commands that shadow mode relays records too. They are reported from memory, so a gateway's crash can turn a relayed opening into a trip.
+- Decode missed events in the journal. They are hexadecimal, because the archive knows no protocol.
+- Without a quorum, uncommitted records stay in memory, and a million of them close the connections. Read them back from the write-ahead log instead.
+
 ## Transparency
 
 The first proxy sent its own command frames. That defeated the RTU's check of the time tag, and one set of settings had to fit all switches.

@@ -1,5 +1,7 @@
 # field-172: A resumed gateway ended the event of a disconnected or restarted one
 
+**Removed** by [one owning gateway](../field-path.md). The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the field, as a remainder of field-152.
 - **Symptom:** Both gateways polled an RTU with stale replies. One resumed from a pause while the other had no connection to the RTU, or after
   the other had restarted. A closed earth then read OPEN, and a disconnector was dispatched onto it.

@@ -1,4 +1,6 @@
-# field-190: A settled switch reads INTERMEDIATE after one gateway's link failed during its travel (open)
+# field-190: A settled switch reads INTERMEDIATE after one gateway's link failed during its travel
+
+**Removed** by [the owner path](../field-path.md). The test below now passes.
 
 - **Found by:** The model-run test of the fix for field-172, which caused it.
 - **Symptom:** Both gateways polled an RTU without a cache. One link failed silently just after a disconnector's INTERMEDIATE event, and returned

@@ -15,3 +15,9 @@
 
       scripts/fault-check --directory=DIRECTORY --stations=12 --replicas=3 --update-rate=1000 --command-rate=10 --duration=10 --skip-expiry \
           --iec104-percent=50 --faults=4 --planned-outages --kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE
+
+## `ADDRESS_UNVERIFIED`
+
+`LaggingStationTest` shows one deterministic cause. A breaker trips, the station lags, and an opening of another breaker is dispatched but never confirmed. The trip then
+arrives inside that command's window, and both addresses became suspect. Now a movement is no evidence if the station was stale at the dispatch and has not accepted the command.
+The price: a miswired row at a lagging RTU that confirms nothing raises only `TRIP` and `COMMAND_IN_DOUBT`. Whether the failed runs had this cause is not known.

@@ -1,5 +1,7 @@
 # operations-2: a restore forgot a running IEC 104 command
 
+**Since 5.0.0,** [the replicated state](../scada-proxy.md#the-restore) replaces the fix below, and closes its open cases apart from backups below format level 4: `Iec104RestoreTest`, `RestoreWindowTest`.
+
 **Found.** By the model-run test of the operator's tools. After a restore or forced recovery, a disconnector opened beside a
 pending synchronizing close.
 

@@ -1,4 +1,7 @@
-# overflow-repeats-trip: After an overflow, one opening can be recorded as open, close and open (open)
+# overflow-repeats-trip: After an overflow, one opening can be recorded as open, close and open
+
+**Fixed** for events with time tags by [the owner path](../field-path.md#doubled-trips); an untagged one is recorded as `POSSIBLE`. The test is
+`OwnedStreamTest.recordsEachMovementOnceInAnyOrderOfArrival`. The rest describes the path of 4.0.0.
 
 - **Found by:** The model-run fault check, with paused gateways on overloaded cores: `TRIP_RECORDS` failed for three breakers in one run, and for one in another.
 - **Symptom:** In the two records with an overflow that were read, the next snapshot showed OPEN. The same stream then reported CLOSED as a passed position, travel, and OPEN. The third

@@ -1,5 +1,7 @@
 # proxy-121: The upgrade steps did not open the port between the gateways
 
+**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), on which the gateway's disk suffices: `EventThroughputTest.busyStationWithoutAMasterIsFreshIfTheGatewaysCannotReachEachOther`.
+
 **Found by** the model-run test of the exchange of events.
 
 **Symptom.** Behind the firewall of 3.1.0, with 40 ms to the leader, 400 events a second and no SCADA, a station was stale in two thirds of the samples.

@@ -1,4 +1,6 @@
-# proxy-170: Polls of a lagging image revert a trip at a SCADA that has reconnected (open)
+# proxy-170: Polls of a lagging image revert a trip at a SCADA that has reconnected
+
+**Fixed.** `RecentEvents` belongs to the connection to the RTU, and withholds every other status value in its first `maxCacheAgeMs`. The test below now passes.
 
 - **Found by:** The model-run test of the field path.
 - **Symptom:** A breaker closed, and tripped 3 s later. The RTU answered interrogations from a cache that lagged by 5 s. A SCADA that reconnected 1 s after

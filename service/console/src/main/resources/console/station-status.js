@@ -1,16 +1,27 @@
 // What limits the knowledge of a station: link problems, shadow mode and unknown readings.
 
-import { createAge } from "./countdown.js";
+import { createAge, createCountdown } from "./countdown.js";
 import { createElement, createLongList, createStationLink, formatConstant, formatTime } from "./dom.js";
 
 const KNOWN_READINGS = ["OPEN", "CLOSED", "LIVE", "DEAD"];
 
 export const SHADOW_MODE_TEXT = "Shadow mode: the SCADA's commands pass unchecked, and the console cannot switch here.";
 
-export function createLinkProblems({ problems }) {
-  return Object.entries(problems).map(([gateway, problem]) =>
+function createQuarantineNote({ reason, remedy, endLogTimeMs }) {
+  return createElement(
+    "p",
+    { class: "note" },
+    `Unknown: ${reason}, so its replies count in `,
+    createCountdown(endLogTimeMs),
+    `${remedy ? `; ${remedy}` : ""}. Breakers can still be opened.`,
+  );
+}
+
+export function createLinkProblems({ problems, quarantine }) {
+  const notes = Object.entries(problems).map(([gateway, problem]) =>
     createElement("p", { class: "note" }, `Gateway ${gateway}: ${problem}`),
   );
+  return quarantine ? [createQuarantineNote(quarantine), ...notes] : notes;
 }
 
 export function createTripList({ station, trips }) {

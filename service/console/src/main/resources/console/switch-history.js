@@ -14,7 +14,7 @@ export function describeCommandInDoubt({ user, permitId }) {
   return `while the command of ${user} to open it (permit ${permitId}) was in doubt`;
 }
 
-export function describeMovementCause({ cause, user, omittedCount, foundAfterRestore, commandInDoubt }) {
+function describeCause({ cause, user, omittedCount, foundAfterRestore, commandInDoubt }) {
   if (commandInDoubt) {
     return describeCommandInDoubt(commandInDoubt);
   }
@@ -25,6 +25,17 @@ export function describeMovementCause({ cause, user, omittedCount, foundAfterRes
     cause
   ];
   return omittedCount > 0 ? `${text}, after ${omittedCount} movements that were not archived` : text;
+}
+
+function describeSource({ certainty, timeTagMs }) {
+  const evidence = { INFERRED: "seen only in a poll", POSSIBLE: "may repeat an earlier movement" }[certainty];
+  const milliseconds = String(new Date(timeTagMs).getMilliseconds()).padStart(3, "0");
+  return [evidence, timeTagMs && `station time ${formatTime(timeTagMs)}.${milliseconds}`].filter(Boolean).join(", ");
+}
+
+export function describeMovementCause(movement) {
+  const source = movement.source && describeSource(movement.source);
+  return source ? `${describeCause(movement)} (${source})` : describeCause(movement);
 }
 
 export async function loadSwitchHistory(device) {

@@ -21,6 +21,7 @@ enum JournalEvent {
     CLEARING_SIGNED,
     CLOSED,
     CREATED,
+    EVENTS_MISSED,
     EXTENDED,
     HANDED_OVER,
     JOINED,

@@ -10,7 +10,9 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.ExpiryCause;
 import io.interlock.core.api.MembershipChange;
+import io.interlock.core.api.MissedEvents;
 import io.interlock.core.api.Movement;
+import io.interlock.core.api.MovementSource;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Permit;
@@ -121,6 +123,16 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
             case SwitchRelease release -> describeRelease(release, request);
             case SwitchingOrder order -> describeOrder(order, requester, request);
             case Alarm alarm -> describeAlarm(alarm);
+            case MissedEvents missed ->
+                createRecord(
+                        JournalRecord.Kind.ALARM,
+                        JournalEvent.EVENTS_MISSED,
+                        null,
+                        List.of(missed.station()),
+                        List.of(),
+                        null,
+                        "The SCADA may have missed these frames of status events, oldest first: "
+                                + String.join(", ", missed.frames()) + ".");
             case AdminChange change -> describeChange(change, requester);
             case SuspensionExpiry expiry ->
                 createAdministration(
@@ -283,11 +295,31 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         movement.networkVersion() == entry.networkVersion() || movement.wallTimeMs() == wallTimeMs
                                 ? ""
                                 : "That was at " + Instant.ofEpochMilli(movement.wallTimeMs()) + ".",
+                        describeSource(movement),
                         describeOmittedMovements(movement),
                         untimedCount == 0
                                 ? ""
                                 : untimedCount
                                         + " earlier movements exceeded the rate limit, and only a replay shows them."));
+    }
+
+    private static String describeSource(Movement movement) {
+        MovementSource source = movement.source();
+        if (source == null) {
+            return "";
+        }
+        String evidence = switch (source.certainty()) {
+            case EVENT -> "An event reported it";
+            case INFERRED -> "Only a poll showed it";
+            case POSSIBLE -> "An event reported it, which may repeat an earlier movement";
+        };
+        return source.timeTagMs() == null
+                ? evidence + "."
+                : "%s. The station dated it %s, and it arrived at %s."
+                        .formatted(
+                                evidence,
+                                Instant.ofEpochMilli(source.timeTagMs()),
+                                Instant.ofEpochMilli(movement.wallTimeMs()));
     }
 
     private static String describeOmittedMovements(Movement movement) {

@@ -7,7 +7,6 @@ import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.activation.ActivationClient;
 import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
-import io.interlock.gateway.eventexchange.OutstationMonitor;
 import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
@@ -15,11 +14,10 @@ import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.metrics.ProxyMetrics;
 import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.gateway.owner.OwnershipAgent;
-import io.interlock.gateway.proxy.EventLogClient;
-import io.interlock.gateway.proxy.ProxyClient;
 import io.interlock.gateway.proxy.ScadaProxy;
+import io.interlock.gateway.relay.BacklogClient;
+import io.interlock.gateway.relay.ProxyClient;
 import io.interlock.gateway.uplink.DiagnosisReporter;
-import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Cancellable;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionListeners implements ConnectionListener.Factory, Cancellable {
     private final Gateway.Environment environment;
     private final ActivationClient activationClient;
-    private final @Nullable OwnerPath ownerPath;
+    private final OwnerPath ownerPath;
     private final List<Cancellable> serverSockets = new ArrayList<>();
     private ScadaProxy.@Nullable Environment proxyEnvironment;
 
@@ -42,8 +40,7 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             Uplink uplink,
             DiagnosisReporter diagnoses,
             PeerGateways peers,
-            GatewayChannel gatewayChannel,
-            @Nullable OwnerPath ownerPath) {
+            OwnerPath ownerPath) {
         this.ownerPath = ownerPath;
         this.environment = environment;
         Iec104Configuration.Proxy settings = configuration.proxy();
@@ -51,12 +48,10 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             ProxyClient client = new ProxyClient(
                     uplink, diagnoses, settings.user(), environment.random().nextLong());
             uplink.addListener(client);
-            // Precedes the activation client, so that the leader confirms the subscription before it activates this
-            // gateway.
-            EventLogClient eventLogs = new EventLogClient(uplink, gatewayChannel, environment.random());
-            uplink.addListener(eventLogs);
+            BacklogClient backlogs = new BacklogClient(uplink);
+            uplink.addListener(backlogs);
             proxyEnvironment = new ScadaProxy.Environment(
-                    settings, client, eventLogs, ProxyMetrics.register(environment.registry()), environment.random());
+                    settings, client, backlogs, ProxyMetrics.register(environment.registry()), environment.random());
         }
         activationClient = new ActivationClient(uplink, peers);
         uplink.addListener(activationClient);
@@ -64,36 +59,26 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
 
     @Override
     public ConnectionListener.Listeners createListeners(Outstation outstation, DriverContext context, EventLoop loop) {
-        if (ownerPath == null) {
-            OutstationMonitor monitor = new OutstationMonitor(outstation, context, loop);
-            return new ConnectionListener.Listeners(createController(outstation, loop), monitor);
-        }
-        if (!outstation.listProxyAddresses().isEmpty()) {
-            throw new InvalidInputException(
-                    "station '" + outstation.getSettings().station()
-                            + "' has a proxyAddress, which an owning gateway cannot serve");
-        }
+
         LinkParameters link = outstation.getLinkParameters();
         OwnershipAgent agent = ownerPath.createAgent(
                 outstation.stations().stream()
                         .map(ConfiguredStation::createLayout)
                         .toList(),
-                new OwnershipAgent.LinkTimeouts(SECONDS.toNanos(link.t1Seconds()), SECONDS.toNanos(link.t2Seconds())),
+                new OwnershipAgent.LinkTimeouts(
+                        SECONDS.toNanos(link.t1Seconds()),
+                        SECONDS.toNanos(link.t3Seconds()),
+                        SECONDS.toNanos(link.t2Seconds()),
+                        link.w() > 1),
                 context,
                 loop);
-        return new ConnectionListener.Listeners(
-                new ActivationAgent(
-                        loop, activationClient, outstation.listStationIds(), false, agent::mayStartTransfer),
-                agent);
+        return new ConnectionListener.Listeners(createController(outstation, agent, loop), agent);
     }
 
-    private ConnectionListener createController(Outstation outstation, EventLoop loop) {
-        if (!outstation.getSettings().usesSingleActiveConnection()) {
-            return new ConnectionListener() {};
-        }
+    private ConnectionListener createController(Outstation outstation, OwnershipAgent ownership, EventLoop loop) {
         boolean isProxied = !outstation.listProxyAddresses().isEmpty();
         ActivationAgent agent =
-                new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied, null);
+                new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied, ownership);
         if (!isProxied) {
             return agent;
         }
@@ -101,7 +86,7 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
             throw new InvalidInputException("station '"
                     + outstation.getSettings().station() + "' has a proxyAddress, which needs iec104.proxy");
         }
-        ScadaProxy proxy = new ScadaProxy(proxyEnvironment, loop, outstation, agent);
+        ScadaProxy proxy = new ScadaProxy(proxyEnvironment, loop, outstation, agent, ownership);
         serverSockets.addAll(proxy.startListening(
                 proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
         return proxy;

@@ -12,9 +12,7 @@ import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
-import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
-import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -31,11 +29,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reduces station telemetry to changes and watermarks for the replicas, and delivers their commands. It stores
- * nothing, and has no thread or socket of its own, so it also runs in deterministic simulation.
+ * Reduces station telemetry to changes and watermarks for the replicas, and delivers their commands. It has
+ * no thread, socket or file of its own, so it also runs in deterministic simulation.
  */
 public final class Gateway implements AutoCloseable {
-    private final GatewayChannel gatewayChannel;
     private @Nullable OwnerPath ownerPath;
     private final List<Cancellable> components = new ArrayList<>();
     private final Set<StationSession> openSessions = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -46,10 +43,8 @@ public final class Gateway implements AutoCloseable {
      * @param network authenticates with the gateway's certificate
      * @param plainNetwork reaches the IEC 104 stations that have no TLS
      * @param random must not repeat its values after a restart
-     * @param wallClock used only for the time tags of IEC 104 commands
-     * @param recordDisk gives each IEC 104 station one owning gateway with a write-ahead log, instead of the exchange of events
-     *     between gateways. That loses no acknowledged event and merges no streams. Only simulations set it, until it
-     *     serves the SCADA proxy, restores and upgrades: see journal/field-path.md
+     * @param wallClock used only for the time tags of IEC 104 commands and events
+     * @param recordDisk holds the write-ahead log, and is used only with IEC 104 stations
      */
     public record Environment(
             EventLoop uplinkLoop,
@@ -59,18 +54,7 @@ public final class Gateway implements AutoCloseable {
             RandomGenerator random,
             InstantSource wallClock,
             MeterRegistry registry,
-            OwnerPath.@Nullable Disk recordDisk) {
-        public Environment(
-                EventLoop uplinkLoop,
-                List<EventLoop> stationLoops,
-                Network network,
-                Network plainNetwork,
-                RandomGenerator random,
-                InstantSource wallClock,
-                MeterRegistry registry) {
-            this(uplinkLoop, stationLoops, network, plainNetwork, random, wallClock, registry, null);
-        }
-    }
+            OwnerPath.Disk recordDisk) {}
 
     public Gateway(GatewayConfiguration configuration, Environment environment) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
@@ -85,18 +69,15 @@ public final class Gateway implements AutoCloseable {
                 queue,
                 metrics,
                 StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
-        gatewayChannel = new GatewayChannel(uplink, environment.random().nextLong());
-        DiagnosisReporter diagnoses = new DiagnosisReporter(uplink, gatewayChannel);
+        DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
         uplink.addListener(diagnoses);
-        CommandObservers commandObservers = new CommandObservers();
-        uplink.addListener(commandObservers);
+
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
                 queue,
                 uplink.getAlarms(),
                 diagnoses,
-                commandObservers,
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);
@@ -111,7 +92,11 @@ public final class Gateway implements AutoCloseable {
 
     /** Starts a gateway on a single event loop and network. */
     public static Gateway start(
-            GatewayConfiguration configuration, EventLoop loop, Network network, RandomGenerator random) {
+            GatewayConfiguration configuration,
+            EventLoop loop,
+            Network network,
+            RandomGenerator random,
+            OwnerPath.Disk recordDisk) {
         return new Gateway(
                 configuration,
                 new Environment(
@@ -121,7 +106,8 @@ public final class Gateway implements AutoCloseable {
                         network,
                         random,
                         InstantSource.system(),
-                        new SimpleMeterRegistry()));
+                        new SimpleMeterRegistry(),
+                        recordDisk));
     }
 
     private List<StationDriver> createDrivers(
@@ -131,8 +117,8 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
-        PeerGateways peers = new PeerGateways(
-                configuration.id(), configuration.stationAddress(), uplink, gatewayChannel, environment.network());
+        PeerGateways peers =
+                new PeerGateways(configuration.id(), configuration.stationAddress(), uplink, environment.network());
         components.add(peers);
         if (!outstations.isEmpty()) {
             uplink.addListener(peers);
@@ -157,12 +143,15 @@ public final class Gateway implements AutoCloseable {
         return drivers;
     }
 
-    private @Nullable OwnerPath createOwnerPath(String gatewayId, Environment environment, Uplink uplink) {
-        if (environment.recordDisk() == null) {
-            return null;
-        }
+    private OwnerPath createOwnerPath(String gatewayId, Environment environment, Uplink uplink) {
         OwnerPath path = new OwnerPath(
-                gatewayId, environment.random().nextLong(), uplink, uplink::getCluster, environment.recordDisk());
+                gatewayId,
+                environment.random().nextLong(),
+                uplink,
+                uplink::getCluster,
+                uplink.getAlarms(),
+                environment.wallClock(),
+                environment.recordDisk());
         uplink.addListener(path);
         components.add(path);
         ownerPath = path;
@@ -170,7 +159,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private StationDriver createIec104Driver(
-            @Nullable OwnerPath path,
+            OwnerPath path,
             Iec104Configuration configuration,
             List<Outstation> outstations,
             GatewayConfiguration.Tuning tuning,
@@ -179,7 +168,7 @@ public final class Gateway implements AutoCloseable {
             DiagnosisReporter diagnoses,
             PeerGateways peers) {
         ConnectionListeners listeners =
-                new ConnectionListeners(configuration, environment, uplink, diagnoses, peers, gatewayChannel, path);
+                new ConnectionListeners(configuration, environment, uplink, diagnoses, peers, path);
         components.add(listeners);
         return new Iec104Driver(
                 outstations,
@@ -191,7 +180,7 @@ public final class Gateway implements AutoCloseable {
                 listeners);
     }
 
-    /** As {@link OwnerPath#advanceHandover}. It returns true at once without a {@link Environment#recordDisk}. */
+    /** As {@link OwnerPath#advanceHandover}. It returns true at once without IEC 104 stations. */
     public boolean advanceHandover() {
         return ownerPath == null || ownerPath.advanceHandover();
     }

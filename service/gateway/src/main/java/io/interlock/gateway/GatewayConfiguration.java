@@ -5,6 +5,7 @@ import static io.interlock.gateway.iec104.Iec104Station.checkAddress;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.protocol.codec.Json;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of a gateway's configuration file. Addresses are {@code host:port}, and paths are relative to the file.
  *
+ * @param dataDirectory holds the write-ahead log of the IEC 104 stations
  * @param stationAddress where the gateway accepts station links
  * @param replicas the address at which each replica accepts gateways, by replica id
  * @param metricsAddress where the gateway serves {@code /metrics}, or null for no endpoint
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record GatewayConfiguration(
         String id,
         Path tlsDirectory,
+        @Nullable Path dataDirectory,
         String stationAddress,
         Map<String, String> replicas,
         @Nullable String metricsAddress,
@@ -37,6 +40,20 @@ public record GatewayConfiguration(
         }
     }
 
+    /** Reads {@code file}. The default {@code dataDirectory} is beside it, and has the gateway's id in its name. */
+    public static GatewayConfiguration readFile(Path file) {
+        GatewayConfiguration read = Json.read(file, GatewayConfiguration.class);
+        return new GatewayConfiguration(
+                read.id,
+                read.tlsDirectory,
+                Objects.requireNonNullElse(read.dataDirectory, file.resolveSibling("data-" + read.id)),
+                read.stationAddress,
+                read.replicas,
+                read.metricsAddress,
+                read.iec104,
+                read.tuning);
+    }
+
     Tuning getTuning() {
         return tuning == null ? new Tuning(null, null, null, null, null) : tuning;
     }
@@ -44,7 +61,7 @@ public record GatewayConfiguration(
     /** Returns a configuration with default tuning, no metrics endpoint and no IEC 104 stations. */
     public static GatewayConfiguration of(
             String id, Path tlsDirectory, String stationAddress, Map<String, String> replicas) {
-        return new GatewayConfiguration(id, tlsDirectory, stationAddress, replicas, null, null, null);
+        return new GatewayConfiguration(id, tlsDirectory, null, stationAddress, replicas, null, null, null);
     }
 
     /**

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The fixture of tests in which the gateway dials a {@link FakeOutstation}. */
@@ -28,10 +29,20 @@ abstract class AbstractIec104Test extends SimulatedGatewayTest {
 
     private int permitCount;
 
+    /** A station without {@code maxCacheAgeMs} gets a profile that needs no quarantine. */
     void dialStations(String pointList, Iec104Station... stations) {
         Path file = directory.resolve("points.csv");
         FileAccess.writeAtomically(file, pointList.getBytes(StandardCharsets.UTF_8));
-        startGateway(new Iec104Configuration(file, List.of(stations), null, null), null);
+        startGateway(
+                new Iec104Configuration(
+                        file,
+                        Stream.of(stations)
+                                .map(settings -> settings.withSettings(
+                                        settings.maxCacheAgeMs() == null ? FakeOutstation.PROFILE : Map.of()))
+                                .toList(),
+                        null,
+                        null),
+                null);
     }
 
     void dialStation(Map<String, ?> settings) {
@@ -40,7 +51,7 @@ abstract class AbstractIec104Test extends SimulatedGatewayTest {
 
     void linkStation(Map<String, ?> settings) {
         dialStation(settings);
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
     }
 
     /** Stops answering interrogations, and returns the first unanswered one. */

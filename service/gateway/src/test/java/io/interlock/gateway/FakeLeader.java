@@ -8,10 +8,13 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
+import io.interlock.core.api.telemetry.StreamBatch;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.Position;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.MessageCodec;
+import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.CatalogRequest;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
@@ -26,15 +29,18 @@ import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Framing;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** A replica that records what one gateway sends. It leads while {@link #term} is positive. */
+/** A replica that records what one gateway sends. It leads while {@link #term} is positive, grants each standby connection, and
+ * lists the records of streams as reports. */
 final class FakeLeader implements ConnectionHandler {
     static final Framing FRAMING = Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES);
 
@@ -47,6 +53,12 @@ final class FakeLeader implements ConnectionHandler {
     int connectionCount;
     private final Map<String, Boolean> linkStates = new ConcurrentHashMap<>();
     private final Queue<GatewayToReplica> messages = new ConcurrentLinkedQueue<>();
+    private final List<StreamRecord> records = new CopyOnWriteArrayList<>();
+    private final List<StationReport> reports = new CopyOnWriteArrayList<>();
+    private final Set<String> stationsWithReadings = ConcurrentHashMap.newKeySet();
+
+    private final Map<List<Object>, StreamRecord.Contradiction> contradictionsByContact = new LinkedHashMap<>();
+    private long grantCount;
     private final EventLoop loop;
     private Connection connection;
 
@@ -76,8 +88,7 @@ final class FakeLeader implements ConnectionHandler {
     }
 
     List<StationReport> getReports(String station) {
-        return batches.stream()
-                .flatMap(batch -> batch.reports().stream())
+        return reports.stream()
                 .filter(report -> report.station().equals(station))
                 .toList();
     }
@@ -91,7 +102,7 @@ final class FakeLeader implements ConnectionHandler {
     /** Returns the values of {@code point} in all snapshots and changes, in order. */
     List<PointValue> getValues(String point) {
         List<PointValue> values = new ArrayList<>();
-        batches.stream().flatMap(batch -> batch.reports().stream()).forEach(report -> {
+        reports.forEach(report -> {
             if (report.snapshot() != null) {
                 report.snapshot().readings().stream()
                         .filter(reading -> reading.point().equals(point))
@@ -104,12 +115,22 @@ final class FakeLeader implements ConnectionHandler {
         return values;
     }
 
-    List<Position> getPassedPositions(String station) {
-        return getReports(station).stream()
-                .flatMap(report -> report.changes().stream())
-                .map(StationReport.PointChange::passedPosition)
-                .filter(Objects::nonNull)
+    <T> List<T> listRecords(Class<T> type) {
+        return records.stream()
+                .map(StreamRecord::content)
+                .filter(type::isInstance)
+                .map(type::cast)
                 .toList();
+    }
+
+    List<Position> listEventPositions() {
+        return listRecords(StreamRecord.SwitchEvent.class).stream()
+                .map(StreamRecord.SwitchEvent::position)
+                .toList();
+    }
+
+    boolean hasReadings(String station) {
+        return stationsWithReadings.contains(station);
     }
 
     List<CommandStatus> getCommandStatuses(String station) {
@@ -154,6 +175,7 @@ final class FakeLeader implements ConnectionHandler {
                             : catalog);
         } else if (message instanceof ReportBatch batch && batch.catalogId().equals(catalog.catalogId())) {
             batches.add(batch);
+            reports.addAll(batch.reports());
             if (batch.hasAllLinks()) {
                 linkStates.clear();
             }
@@ -161,7 +183,73 @@ final class FakeLeader implements ConnectionHandler {
             if (isCommitting) {
                 sendMessage(new BatchCommitted(batch.batchId()));
             }
+        } else if (message instanceof GatewayToReplica.ConnectionReport report) {
+            report.connections().stream()
+                    .filter(state -> state.phase() == ConnectionState.Phase.STANDBY)
+                    .forEach(state -> grantStations(state.stations()));
+        } else if (message instanceof GatewayToReplica.StreamUpload upload
+                && isCommitting
+                && upload.batch().firstIndex() <= records.size()) {
+            applyStreams(upload.batch());
+            sendMessage(new ReplicaToGateway.StreamCommitted(upload.uploadId(), List.of(), List.of()));
         }
+    }
+
+    void grantStations(List<String> stations) {
+        grantCount++;
+        sendMessage(new ReplicaToGateway.Grants(
+                incarnation,
+                stations.stream()
+                        .map(station -> new ReplicaToGateway.Grant(
+                                station, "g1", grantCount, 0, List.copyOf(contradictionsByContact.values()), null))
+                        .toList()));
+        sendMessage(new ReplicaToGateway.Activation(List.of(stations.getFirst()), true));
+    }
+
+    private void applyStreams(StreamBatch batch) {
+        batch.records().stream().skip(records.size() - batch.firstIndex()).forEach(this::applyRecord);
+        for (StreamBatch.Mark mark : batch.marks()) {
+            if (mark.hasReadings()) {
+                reports.add(new StationReport(
+                        mark.station(), mark.streamId(), 0, 0, null, List.of(), List.of(), mark.watermark()));
+            }
+        }
+    }
+
+    private void applyRecord(StreamRecord record) {
+        long sequence = records.size();
+        records.add(record);
+        if (record.content() instanceof StreamRecord.OpenCommands) {
+            return;
+        }
+        StationReport.Snapshot snapshot = null;
+        List<StationReport.PointChange> changes = List.of();
+        List<CommandReport> commands = List.of();
+        switch (record.content()) {
+            case StreamRecord.FullReadings full -> {
+                stationsWithReadings.add(record.station());
+                snapshot = new StationReport.Snapshot(full.readings(), incarnation, full.pendingDevices(), null);
+            }
+            case StreamRecord.ChangedReading reading ->
+                changes = List.of(new StationReport.PointChange(sequence, reading.point(), reading.value()));
+            case StreamRecord.CommandResult result ->
+                commands = List.of(new CommandReport(
+                        sequence,
+                        result.permitId(),
+                        result.status(),
+                        result.detail(),
+                        result.isPending(),
+                        result.explainsMovement()));
+            case StreamRecord.Contradiction contradiction ->
+                contradictionsByContact.compute(
+                        List.of(contradiction.point(), contradiction.contactIndex()),
+                        (key, previous) -> contradiction.value() == null ? null : contradiction);
+            case StreamRecord.Gap ignored -> stationsWithReadings.remove(record.station());
+            case StreamRecord.Ended ignored -> stationsWithReadings.remove(record.station());
+            default -> {}
+        }
+        reports.add(new StationReport(
+                record.station(), record.streamId(), sequence, sequence, snapshot, changes, commands, null));
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
 /** A scripted IEC 104 station A with the addresses of {@link #POINT_LIST}. */
 final class FakeOutstation implements ConnectionHandler {
     static final int COMMON_ADDRESS = 5;
+    static final Map<String, Object> PROFILE = Map.of("eventQueue", "exclusive", "maxCacheAgeMs", 0);
     static final String POINT_LIST = """
             station,point,type,common_address,address,kv_per_unit,command_address,synchronize_address,command_type
             A,A.Q0,double,5,1,,101,201,

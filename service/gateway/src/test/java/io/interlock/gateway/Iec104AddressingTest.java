@@ -61,7 +61,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
 
     private void linkBothStations() {
         dialStations(HEADER + "A,A.Q0,double,5,1,,101\nB,B.Q0,double,6,1,,101", STATION_B, STATION_A);
-        runUntil(() -> leader.isLinkUp("A") && leader.isLinkUp("B"));
+        runUntil(() -> leader.hasReadings("A") && leader.hasReadings("B"));
     }
 
     @ParameterizedTest
@@ -95,14 +95,14 @@ class Iec104AddressingTest extends AbstractIec104Test {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void modelUpdateRemovesAndAddsAStationOnTheOpenConnection(boolean sharesCommonAddress) {
+    @CsvSource({"false, 0", "true, 0", "false, 500"})
+    void modelUpdateRemovesAndAddsAStationOnTheOpenConnection(boolean sharesCommonAddress, long grantDelayMs) {
         station.setReply(AsduType.M_DP_NA_1, 7, DOUBLE_ON, 0);
         dialStations(
                 HEADER + "A,A.Q0,double,5,1\nB,B.Q0,double," + (sharesCommonAddress ? "5,7" : "6,1"),
                 STATION_A,
                 STATION_B);
-        runUntil(() -> leader.isLinkUp("A") && leader.isLinkUp("B"));
+        runUntil(() -> leader.hasReadings("A") && leader.hasReadings("B"));
         int connectionCount = station.connectionCount;
         Catalog original = leader.catalog;
 
@@ -110,11 +110,13 @@ class Iec104AddressingTest extends AbstractIec104Test {
         runForMs(300);
         isSecondAddressSilent = true;
         assertStaysFresh("A", 3000);
-        assertThat(leader.isLinkUp("B")).isFalse();
+        assertThat(leader.hasReadings("B")).isFalse();
 
         isSecondAddressSilent = false;
         leader.catalog = original;
-        runForMs(1500);
+        runForMs(grantDelayMs);
+        leader.grantStations(List.of("B"));
+        runForMs(1500 - grantDelayMs);
         assertStaysFresh("B", 10_000);
         assertThat(leader.getValues("B.Q0")).endsWith(CLOSED);
         assertThat(leader.getValues("A.Q0")).containsOnly(OPEN);
@@ -149,7 +151,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
     @Test
     void agesAStationByItsOldestCommonAddress() {
         dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double_inverted,6,1,,101,double_inverted", STATION_A);
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
         deliverCommand("A.Q1", Action.CLOSE);
         assertThat(leader.getValues("A.Q1")).containsExactly(OPEN);
         assertThat(station.getExecutes())
@@ -168,7 +170,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
         station.setReply(AsduType.M_SP_NA_1, 11, closedContact, 0);
         station.setReply(AsduType.M_SP_NA_1, 12, openContact, 0);
         dialStations(HEADER + "A,A.Q0,single_pair,5,11,,,,12", STATION_A);
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
         station.sendEvent(AsduType.M_SP_TB_1, 12, 1 - openContact);
         runForMs(2000);
 
@@ -188,7 +190,9 @@ class Iec104AddressingTest extends AbstractIec104Test {
         }
         runForMs(1000);
 
-        assertThat(leader.getPassedPositions("A")).hasSize(expectedCount);
+        assertThat(leader.listEventPositions())
+                .filteredOn(Position.OPEN::equals)
+                .hasSize(expectedCount);
     }
 
     @Test
@@ -197,14 +201,14 @@ class Iec104AddressingTest extends AbstractIec104Test {
         dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.NEW,double,6,1", STATION_A);
         runUntil(station::isStarted);
         runForMs(200);
-        assertThat(leader.isLinkUp("A")).isTrue();
+        assertThat(leader.hasReadings("A")).isTrue();
         assertStaysFresh("A", 20_000);
     }
 
     @Test
     void reportsAnOverdueCommonAddressAsUnknownUntilItAnswers() {
         dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double,6,1", STATION_A);
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
         isSecondAddressSilent = true;
         runForMs(10_000);
         assertStaysFresh("A", 10_000);
@@ -218,7 +222,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
     @CsvSource({"A.Q1, true", "A.NEW, false"})
     void raisesAnAlarmWhileACommonAddressOfTheModelIsExcluded(String point, boolean isRaised) {
         dialStations(HEADER + "A,A.Q0,double,5,1\nA," + point + ",double,6,1", STATION_A);
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
         isSecondAddressSilent = true;
         runForMs(15_000);
         assertThat(leader.listMessages(AlarmReport.class).getLast().conditions())
@@ -247,7 +251,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
         dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double,6,1", STATION_A);
         runUntil(() -> leader.getValues("A.Q1").contains(CLOSED));
         assertThat(leader.getValues("A.Q1")).doesNotContain(OPEN);
-        assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN);
+        assertThat(leader.listEventPositions()).startsWith(Position.OPEN);
     }
 
     /** Common address 6 answers each poll after 3 s, with the next of {@code firstStates} and then as closed. */
@@ -292,7 +296,7 @@ class Iec104AddressingTest extends AbstractIec104Test {
     void readsAMeasurementWithoutQualityDescriptor() {
         station.setReply(AsduType.M_ME_ND_1, 3, 0x54F1, 0);
         dialStations(HEADER + "A,A.VT,21,5,3,200", STATION_A);
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
 
         assertThat(leader.getValues("A.VT")).containsExactly(LIVE);
     }

@@ -1,25 +1,18 @@
 package io.interlock.gateway;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.PointValue;
-import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.Position;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
-import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
-import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.protocol.gateway.GatewayToReplica;
-import io.interlock.protocol.gateway.ReplicaToGateway;
-import io.interlock.protocol.station.SwitchState;
-import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class Iec104BacklogTest extends AbstractIec104Test {
     @BeforeEach
     void connectStation() {
-        linkStation(Map.of());
+        linkStation(Map.of("eventQueue", "exclusive", "maxCacheAgeMs", 10_000));
     }
 
     @ParameterizedTest
@@ -39,8 +32,7 @@ class Iec104BacklogTest extends AbstractIec104Test {
         station.sendEvent(type, address, 1);
         runForMs(50);
 
-        assertThat(List.of("A.Q0", "A.Q1", "A.VT"))
-                .allSatisfy(point -> assertThat(leader.getValues(point)).endsWith(PointValue.BAD_QUALITY));
+        assertThat(leader.hasReadings("A")).isFalse();
     }
 
     /** Type 4 is a double point with a short time tag. The second ASDU is a sequence of the addresses 0 and 1. */
@@ -63,13 +55,26 @@ class Iec104BacklogTest extends AbstractIec104Test {
         assertThat(leader.getValues("A.Q0")).endsWith(PointValue.OPEN);
     }
 
-    @Test
-    void reportsTheUnconfirmedPositionThatAnOverflowDiscards() {
+    /** A successor would believe the cache at once. */
+@Test
+void handsOverOnlyOnceRepliesCannotPrecedeAnUnsupportedType() {
+station.sendEncodedAsdu(HexFormat.of().parseHex("04010300050001000002000000"));
+runForMs(100);
+
+leader.sendMessage(new ReplicaToGateway.Successor("A", "g2", 1, 0));
+
+runForMs(9_500);
+assertThat(leader.listRecords(StreamRecord.Handover.class)).isEmpty();
+runForMs(1_500);
+assertThat(leader.listRecords(StreamRecord.Handover.class)).hasSize(1);
+}
+
+@Test void reportsTheUnconfirmedPositionThatAnOverflowDiscards() {
         sendPositions(InformationObject.DOUBLE_ON);
         signalOverflow();
         runForMs(650);
 
-        assertThat(leader.getPassedPositions("A")).containsExactly(Position.CLOSED);
+        assertThat(listPositions(false)).containsExactly(Position.CLOSED);
     }
 
     @Test
@@ -80,8 +85,7 @@ class Iec104BacklogTest extends AbstractIec104Test {
         station.sendEvent(AsduType.M_EI_NA_1, 0, 1);
         station.interrogationHandler = station::answerInterrogation;
         station.answerInterrogation(request);
-        runForMs(2_000);
-
+        runForMs(12_000);
         assertThat(leader.getValues("A.VT")).endsWith(PointValue.DEAD);
     }
 
@@ -91,7 +95,7 @@ class Iec104BacklogTest extends AbstractIec104Test {
         sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
         runForMs(650);
 
-        assertThat(listBacklogPositions()).containsExactly(Position.CLOSED);
+        assertThat(listPositions(true)).containsExactly(Position.CLOSED, Position.OPEN);
     }
 
     @Test
@@ -101,7 +105,7 @@ class Iec104BacklogTest extends AbstractIec104Test {
         signalOverflow();
         runForMs(650);
 
-        assertThat(listBacklogPositions()).containsExactly(Position.CLOSED, Position.OPEN);
+        assertThat(listPositions(true)).containsExactly(Position.CLOSED, Position.OPEN);
     }
 
     @Test
@@ -110,106 +114,12 @@ class Iec104BacklogTest extends AbstractIec104Test {
         sendNoiseForTenSeconds();
         sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
         runForMs(2_000);
-        assertThat(leader.getPassedPositions("A")).isEmpty();
-        assertThat(listBacklogPositions()).containsExactly(Position.CLOSED);
+        assertThat(listPositions(false)).isEmpty();
+        assertThat(listPositions(true)).containsExactly(Position.CLOSED, Position.OPEN);
 
         sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
         runForMs(650);
-        assertThat(leader.getPassedPositions("A")).containsExactly(Position.CLOSED);
-    }
-
-    /** The stream is 10 s old. */
-    @ParameterizedTest
-    @CsvSource({"100, false", "5000, false", "9000, true", "60000, true", "-5000, true", ", true"})
-    void endsTheBacklogOfABusyStationAtAnEventWithALaterTimeTag(Long tagAgeMs, boolean isBacklog) {
-        signalOverflow();
-        sendNoiseForTenSeconds();
-        sendTaggedPositions(tagAgeMs, InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
-        runForMs(650);
-        assertThat(isBacklog ? listBacklogPositions() : leader.getPassedPositions("A"))
-                .containsExactly(Position.CLOSED);
-    }
-
-    @Test
-    void stopsWaitingForALostEventOnceTheStationIsIdle() {
-        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
-        runForMs(4_000);
-        sendPositions(InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
-        runForMs(650);
-
-        assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN);
-    }
-
-    /** The older events are a refresh, and the overtaken event. */
-    @ParameterizedTest
-    @CsvSource({"100, 1", "10000, 0"})
-    void stopsWaitingForALostEventOfABusyStationAtALaterTimeTag(long tagAgeMs, int passedCount) {
-        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
-        sendNoiseForTenSeconds();
-        sendTaggedPositions(tagAgeMs, InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
-        runForMs(650);
-        assertThat(leader.getPassedPositions("A")).hasSize(passedCount);
-    }
-
-    @Test
-    void reportsAMovementDirectlyAfterALostEvent() {
-        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
-        runForMs(1_000);
-        sendPositions(InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
-        runForMs(650);
-
-        KnownBugs.expectFailure(
-                "known bug 31", () -> assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN));
-    }
-
-    /** The first reply after an overflow overtakes a refresh of the old position and the event of the only movement. */
-    @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void takesOvertakenEventsAfterAnOverflowForABacklogOnlyIfAnEventPrecedesTheReply(boolean hasEarlyEvent) {
-        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
-        signalOverflow();
-        if (hasEarlyEvent) {
-            sendNoise();
-        }
-        runUntil(() -> leader.getSnapshotReports("A").size() == 2);
-        sendTaggedPositions(10_000L, InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
-        runForMs(650);
-
-        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
-        if (hasEarlyEvent) {
-            assertThat(leader.getPassedPositions("A")).isEmpty();
-        } else {
-            KnownBugs.expectFailure(
-                    "overflow-repeats-trip",
-                    () -> assertThat(leader.getPassedPositions("A")).isEmpty());
-        }
-    }
-
-    @Test
-    void marksAnEventThatWaitedDuringAPause() {
-        gatewayProcess.pause();
-        sendPositions(InformationObject.DOUBLE_INTERMEDIATE);
-        runForMs(20_000);
-        gatewayProcess.resume();
-        runForMs(2_000);
-
-        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
-                .flatMap(GatewayToReplica.UnconfirmedEventReport::events)
-                .isNotEmpty()
-                .allMatch(ObjectEvent::mayBeOutdated);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true,CLOSED", "false,INTERMEDIATE"})
-    void prefersItsOwnChangeToAnOutdatedEventOfTheOtherGateway(boolean mayBeOutdated, PointValue expected) {
-        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
-        sendPositions(InformationObject.DOUBLE_ON);
-        runForMs(20_000);
-        var event = new ObjectEvent("A.Q0", 1, SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE, mayBeOutdated);
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(event), false));
-        runForMs(1_000);
-
-        assertThat(leader.getValues("A.Q0")).endsWith(expected);
+        assertThat(listPositions(false)).containsExactly(Position.CLOSED, Position.OPEN);
     }
 
     private void signalOverflow() {
@@ -227,31 +137,16 @@ class Iec104BacklogTest extends AbstractIec104Test {
         }
     }
 
-    /** A null {@code ageMs} gives the events an invalid time tag. */
-    private void sendTaggedPositions(Long ageMs, int... states) {
-        long timeTag = ageMs == null
-                ? 0
-                : TimeTag.encodeInstant(START_TIME.plusNanos(world.getTimeNs()).minusMillis(ageMs), ZoneOffset.UTC);
-        for (int state : states) {
-            station.sendAsdu(Asdu.of(
-                    AsduType.M_DP_TB_1,
-                    Cause.SPONTANEOUS,
-                    FakeOutstation.COMMON_ADDRESS,
-                    List.of(new InformationObject(1, state, 0, timeTag))));
-        }
-    }
-
     private void sendPositions(int... states) {
         for (int state : states) {
             station.sendEvent(AsduType.M_DP_TB_1, 1, state);
         }
     }
 
-    private List<Position> listBacklogPositions() {
-        return leader.getReports("A").stream()
-                .flatMap(report -> report.changes().stream())
-                .map(StationReport.PointChange::backlogPosition)
-                .filter(Objects::nonNull)
+    private List<Position> listPositions(boolean isInBacklog) {
+        return leader.listRecords(StreamRecord.SwitchEvent.class).stream()
+                .filter(event -> event.isInBacklog() == isInBacklog)
+                .map(StreamRecord.SwitchEvent::position)
                 .toList();
     }
 }

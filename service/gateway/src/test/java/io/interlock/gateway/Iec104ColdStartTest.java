@@ -22,7 +22,13 @@ class Iec104ColdStartTest extends SimulatedGatewayTest {
     void startWithoutLeader(@TempDir Path directory) throws IOException {
         leader.term = 0;
         Path pointList = Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST);
-        startGateway(new Iec104Configuration(pointList, List.of(Iec104Station.of("A", "A:2404")), null, null), null);
+        startGateway(
+                new Iec104Configuration(
+                        pointList,
+                        List.of(Iec104Station.of("A", "A:2404").withSettings(FakeOutstation.PROFILE)),
+                        null,
+                        null),
+                null);
         runForMs(3000);
     }
 
@@ -43,6 +49,6 @@ class Iec104ColdStartTest extends SimulatedGatewayTest {
         runUntil(() -> station.connectionCount == 2);
 
         leader.term = 1;
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
     }
 }

@@ -113,23 +113,19 @@ class Iec104DriverTest extends AbstractIec104Test {
             station.sendEvent(M_DP_TB_1, 1, DOUBLE_OFF);
             runForMs(650);
 
-            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, UNCONFIRMED, OPEN);
+            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, OPEN);
         }
 
-        /** The switch starts open. A step is a reply (R) or an event (E) with the state 0, 1 (open) or 2, an overflow (O), or a 16 s wait. */
+        /** The switch starts open. A step is a reply (R) or an event (E) with the state 0, 1 (open) or 2, or an overflow (O). */
         @ParameterizedTest
         @CsvSource({
-            "E2 E1, CLOSED",
-            "R2 E1 E0 E2, ''",
-            "R2 R1 E0 E2 E0 E1, ''",
-            "R2 R1 R2 E2 E1 E1 E2, ''",
-            "R2 E1 E2 E1 E2, OPEN",
-            "R2 R1 E2 E1 E2 E1, CLOSED",
-            "R2 W E1 E2, OPEN",
-            "O R1 E2 E1, CLOSED",
-            "O E1 R1 R1 E2 E1, ''"
+            "E2 E1, CLOSED OPEN",
+            "E1 E1 E0 E1, OPEN",
+            "E2 E2 E0 E1 E1, CLOSED OPEN",
+            "E1 R1 R2 E1 E0 E2, OPEN OPEN CLOSED",
+            "E1 O E1, OPEN OPEN"
         })
-        void reportsOnlyTheMovementsBetweenPollsThatNoReplyHasShown(String steps, String expectedPositions) {
+        void reportsEachEventThatMayBeAChangeOfPosition(String steps, String expectedPositions) {
             for (String step : steps.split(" ", -1)) {
                 switch (step.charAt(0)) {
                     case 'E' -> station.sendEvent(M_DP_TB_1, 1, step.charAt(1) - '0');
@@ -138,12 +134,12 @@ class Iec104DriverTest extends AbstractIec104Test {
                         station.setReply(M_DP_NA_1, 1, step.charAt(1) - '0', 0);
                         runForMs(650);
                     }
-                    default -> runForMs(16_000);
+                    default -> throw new IllegalArgumentException(step);
                 }
             }
             runForMs(650);
 
-            assertThat(leader.getPassedPositions("A").stream().map(Enum::name).collect(joining(" ")))
+            assertThat(leader.listEventPositions().stream().map(Enum::name).collect(joining(" ")))
                     .isEqualTo(expectedPositions);
         }
 
@@ -176,9 +172,9 @@ class Iec104DriverTest extends AbstractIec104Test {
             station.answerInterrogation(request);
             Asdu nextRequest = holdInterrogation();
             runForMs(50);
-            assertThat(leader.isLinkUp("A")).isFalse();
+            assertThat(leader.hasReadings("A")).isFalse();
             station.answerInterrogation(nextRequest);
-            runUntil(() -> leader.isLinkUp("A"));
+            runUntil(() -> leader.hasReadings("A"));
             assertThat(leader.getSnapshotReports("A").getLast().fromSequence()).isGreaterThan(lastSequence);
         }
     }
@@ -228,8 +224,8 @@ class Iec104DriverTest extends AbstractIec104Test {
             long epoch = leader.getReports("A").getLast().epoch();
             holdInterrogation();
             station.interrogationHandler = station::answerInterrogation;
-            runUntil(() -> !leader.isLinkUp("A"));
-            runUntil(() -> leader.isLinkUp("A"));
+            runUntil(() -> !leader.hasReadings("A"));
+            runUntil(() -> leader.hasReadings("A"));
             assertThat(leader.getReports("A").getLast().epoch()).isNotEqualTo(epoch);
         }
     }

@@ -13,7 +13,9 @@ import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Action;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Station;
+import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
+import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
@@ -60,12 +62,13 @@ class Iec104InteroperabilityTest {
         var iec104 = new Iec104Configuration(
                 Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST),
                 List.of(Iec104Station.of("A", "127.0.0.1:" + stationPort)
-                        .withSettings(Map.of("timeZone", ZONE.getId(), "plaintext", true))),
+                        .withSettings(Map.of("timeZone", ZONE.getId(), "plaintext", true))
+                        .withSettings(FakeOutstation.PROFILE)),
                 null,
                 null);
         gateway = new Gateway(
                 new GatewayConfiguration(
-                        "g1", directory, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null),
+                        "g1", directory, null, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null),
                 new Gateway.Environment(
                         loop,
                         List.of(loop),
@@ -73,7 +76,8 @@ class Iec104InteroperabilityTest {
                         new CapturingNetwork(network, capturedLines),
                         new Random(1),
                         () -> SUMMER_INSTANT,
-                        new SimpleMeterRegistry()));
+                        new SimpleMeterRegistry(),
+                        new OwnerPath.Disk(new SimulatedStorage(1), loop)));
         // Four replies exceed the station's window k, so they need the gateway's acknowledgements.
         waitUntil(() -> leader.getWatermarks("A").size() >= 4);
         leader.sendMessage(new DeliverCommand(

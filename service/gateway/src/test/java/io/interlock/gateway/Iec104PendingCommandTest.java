@@ -5,10 +5,10 @@ import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.telemetry.CommandStatus;
-import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
@@ -16,8 +16,6 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
-import io.interlock.protocol.gateway.ReplicaToGateway;
-import io.interlock.protocol.station.SwitchState;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,45 +173,6 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         assertThat(getPendingDevices()).containsExactly("A.Q0");
     }
 
-    /** An {@code epochOffset} of 1 makes it the command of the other gateway. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, 1})
-    void reportsACommandOfAnEarlierIncarnationForItsOperatingWindow(long epochOffset) {
-        deliverCommand("A.Q0", Action.CLOSE, true, epochOffset);
-        deliverCommand("A.Q1", Action.OPEN, false, epochOffset);
-        leader.incarnation = 2;
-        runUntil(() -> leader.getSnapshotReports("A").getLast().snapshot().incarnation() == 2);
-        assertThat(getPendingDevices()).containsExactly("A.Q0");
-        runForMs(630_000);
-        assertThat(getPendingDevices()).containsExactly("A.Q0");
-        runForMs(15_000);
-        assertThat(getPendingDevices()).isEmpty();
-    }
-
-    /** The windows are 42 s for any switch, and 622 s for a synchronizing close. */
-    @ParameterizedTest
-    @CsvSource({
-        "35000, 0, false, A.Q0 A.Q1",
-        "45000, 0, false, A.Q0",
-        "45000, 0, true, ''",
-        "615000, 0, false, A.Q0",
-        "625000, 0, false, ''",
-        "0, 45000, false, A.Q0",
-        "0, 625000, false, ''"
-    })
-    void reportsEachSwitchThatACommandBeforeItsStartAndARestoreCanStillMove(
-            long uptimeMs, long restoreAgeMs, boolean isClosed, String expected) {
-        if (isClosed) {
-            moveBreaker(DOUBLE_ON);
-        }
-        runForMs(uptimeMs);
-        leader.sendMessage(new ReplicaToGateway.LastRestore(restoreAgeMs));
-        runForMs(1_000);
-        assertThat(String.join(" ", getPendingDevices())).isEqualTo(expected);
-        runForMs(625_000);
-        assertThat(getPendingDevices()).isEmpty();
-    }
-
     @Test
     void failsARejectedSelectAtOnceAfterAnEarlierCommandHasTimedOut() {
         deliverCommand("A.Q0", Action.CLOSE);
@@ -233,30 +192,6 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         };
         deliverCommand("A.Q0", Action.CLOSE);
         assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
-    }
-
-    /** Unless each connection gets every event, one that only the other gateway has received may be an earlier trip. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void explainsAnEventOfTheOtherGatewayOnlyIfItsOwnFollowsTheConfirmation(boolean sendsOwnEvent) {
-        station.commandHandler = command -> {
-            if (command.objects().getFirst().isSelect()) {
-                station.confirmRequest(command);
-            } else {
-                leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents(
-                        "A", List.of(new ObjectEvent("A.Q0", 1, SwitchState.SWITCH_STATE_CLOSED_VALUE)), false));
-                station.sendAsduLater(command.createReply(Cause.ACTIVATION_CONFIRMATION, false), 20);
-            }
-        };
-        deliverCommand("A.Q0", Action.CLOSE);
-        station.setReply(AsduType.M_DP_NA_1, 1, DOUBLE_ON, 0);
-        if (sendsOwnEvent) {
-            station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
-        }
-        runForMs(1_000);
-
-        assertThat(leader.getValues("A.Q0")).endsWith(PointValue.CLOSED);
-        assertThat(listReports().getLast().explainsMovement()).isEqualTo(sendsOwnEvent);
     }
 
     @ParameterizedTest
@@ -309,8 +244,7 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
         runForMs(1_000);
         moveBreaker(DOUBLE_ON);
 
-        assertThat(leader.getReports("A").stream().flatMap(report -> report.changes().stream()))
-                .anyMatch(change -> change.passedPosition() == Position.CLOSED);
+        assertThat(leader.listEventPositions()).startsWith(Position.CLOSED, Position.OPEN);
         assertThat(listReports()).extracting(CommandReport::explainsMovement).containsOnly(false);
     }
 
@@ -326,7 +260,14 @@ class Iec104PendingCommandTest extends AbstractIec104Test {
             }
         };
         deliverCommand("A.Q0", Action.CLOSE);
-        assertThat(listReports().getLast().explainsMovement()).isTrue();
+
+        assertThat(leader.listEventPositions()).containsExactly(Position.CLOSED);
+        assertThat(leader.listRecords(StreamRecord.Content.class).stream()
+                        .takeWhile(record -> !(record instanceof StreamRecord.SwitchEvent)))
+                .last()
+                .isInstanceOfSatisfying(
+                        StreamRecord.CommandResult.class,
+                        result -> assertThat(result.explainsMovement()).isTrue());
     }
 
     @ParameterizedTest

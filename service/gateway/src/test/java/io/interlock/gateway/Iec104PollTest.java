@@ -7,18 +7,16 @@ import static io.interlock.core.api.telemetry.PointValue.OPEN;
 import static io.interlock.core.api.telemetry.PointValue.UNCONFIRMED;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
-import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.StreamRecord;
+import io.interlock.core.model.Position;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
-import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.protocol.gateway.GatewayToReplica;
-import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Polls of stations that deviate from a prompt, complete and current general interrogation. */
 class Iec104PollTest extends AbstractIec104Test {
-    private static final ObjectEvent CLOSING_EVENT = new ObjectEvent("A.Q0", 1, SWITCH_STATE_CLOSED_VALUE);
 
     private void contradictReplies() {
         linkStation(Map.of());
@@ -66,7 +63,7 @@ class Iec104PollTest extends AbstractIec104Test {
     }
 
     @Test
-    void raisesAnAlarmAfterTenSecondsAndSharesTheEvent() {
+    void raisesAnAlarmAfterTenSecondsAndLogsTheContradiction() {
         contradictReplies();
         runForMs(6500);
         assertThat(leader.listMessages(GatewayToReplica.AlarmReport.class))
@@ -79,115 +76,40 @@ class Iec104PollTest extends AbstractIec104Test {
                         .conditions())
                 .flatMap(GatewayToReplica.AlarmCondition::points)
                 .containsExactly("A.Q0", "A.VT");
-        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class)
-                        .getLast()
-                        .events())
-                .extracting(ObjectEvent::point)
+        assertThat(leader.listRecords(StreamRecord.Contradiction.class))
+                .extracting(StreamRecord.Contradiction::point)
                 .containsExactly("A.Q0", "A.VT");
     }
 
     @Test
-    void distrustsAReplyThatContradictsTheEventOfAnotherGateway() {
-        dialStation(Map.of());
-        runForMs(90);
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(CLOSING_EVENT), true));
-        runForMs(5000);
-
-        assertThat(leader.getValues("A.Q0")).containsExactly(UNCONFIRMED);
-    }
-
-    @Test
-    void sharesAnEventBeforeThePollThatItTriggersEnds() {
+    void reportsAnEventBeforeThePollThatItTriggersEnds() {
         linkStation(Map.of());
         holdInterrogation();
         station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
         runForMs(10);
 
-        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
-                .flatMap(GatewayToReplica.UnconfirmedEventReport::events)
-                .containsExactly(CLOSING_EVENT);
-    }
-
-    @Test
-    void acknowledgesAContradictedEventOnlyAfterTheCommitThatLogsIt() {
-        linkStation(Map.of());
-        leader.isCommitting = false;
-        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
-        runForMs(2500);
-        assertThat(station.isWindowOpen()).isFalse();
-        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
-                .contains(new GatewayToReplica.UnconfirmedEventReport("A", List.of(CLOSING_EVENT), true, null));
-
-        leader.sendMessage(
-                new ReplicaToGateway.BatchCommitted(leader.batches.getLast().batchId()));
-        runForMs(20);
-        assertThat(station.isWindowOpen()).isTrue();
-    }
-
-    @Test
-    void followsAnEventThatOnlyTheOtherConnectionReceived() {
-        linkStation(Map.of());
-        relayEvents(CLOSING_EVENT);
-        assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED);
-
-        relayEvents();
-        assertThat(leader.getValues("A.Q0")).endsWith(OPEN);
-    }
-
-    @Test
-    void reportsNoMovementForAnEventOfTheOtherConnection() {
-        linkStation(Map.of());
-        relayEvents(CLOSING_EVENT);
-        station.sendEvent(AsduType.M_DP_TB_1, 1, InformationObject.DOUBLE_OFF);
-        runForMs(650);
-
-        assertThat(leader.getPassedPositions("A")).isEmpty();
-    }
-
-    @Test
-    void ignoresAnOlderEventOfAnotherGateway() {
-        linkStation(Map.of());
-        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
-        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
-        runForMs(650);
-        relayEvents(CLOSING_EVENT);
-
-        assertThat(leader.getValues("A.Q0")).endsWith(OPEN);
-    }
-
-    @Test
-    void adoptsTheEventOfAnotherGatewayAtOnceDespiteOldChangesOnItsOwnConnection() {
-        linkStation(Map.of());
-        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
-        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
-        runForMs(16_000);
-        holdInterrogation();
-
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(CLOSING_EVENT), false));
-        runForMs(20);
-
-        assertThat(leader.getValues("A.Q0")).endsWith(OPEN, UNCONFIRMED);
+        assertThat(leader.listEventPositions()).containsExactly(Position.CLOSED);
     }
 
     @ParameterizedTest
-    @CsvSource({"0,false", "6000,false", "20000,false", "0,true"})
-    void keepsItsOwnEventIfAnotherGatewayWithdrawsIt(long delayMs, boolean reconnects) {
-        contradictReplies();
-        if (reconnects) {
-            station.sendFrame(new byte[] {0x33, 0, 0, 0});
-            runForMs(5000);
-            assertThat(station.connectionCount).isEqualTo(2);
+    @ValueSource(booleans = {false, true})
+    void acknowledgesAnEventOnlyOnceItIsCommittedOrSynced(boolean isCommitted) {
+        linkStation(Map.of());
+        leader.isCommitting = false;
+        disk.failSyncs();
+
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        runForMs(2500);
+        assertThat(station.isWindowOpen()).isFalse();
+        if (isCommitted) {
+            leader.isCommitting = true;
+        } else {
+            disk.clearFaults();
         }
-        relayEvents(CLOSING_EVENT);
-        runForMs(delayMs);
-        relayEvents();
+        runForMs(1100);
 
-        assertThat(leader.getValues("A.Q0")).containsOnlyOnce(OPEN).endsWith(UNCONFIRMED);
-    }
-
-    private void relayEvents(ObjectEvent... events) {
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(events), false));
-        runForMs(650);
+        assertThat(station.isWindowOpen()).isTrue();
+        assertThat(station.connectionCount).isOne();
     }
 
     @ParameterizedTest

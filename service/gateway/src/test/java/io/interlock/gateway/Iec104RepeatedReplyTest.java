@@ -144,7 +144,7 @@ class Iec104RepeatedReplyTest extends AbstractIec104Test {
         for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 5) {
             runForMs(5);
             var values = leader.getValues("A.Q0");
-            if (leader.isLinkUp("A")
+            if (leader.hasReadings("A")
                     && !values.isEmpty()
                     && values.getLast().equals(PointValue.OPEN)
                     && !leader.getWatermarks("A").isEmpty()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
@@ -34,9 +33,7 @@ class Iec104SlowLineTest extends AbstractIec104Test {
 
     @Test
     void staysFreshWithTls() {
-        long maxAgeMs = measureMaxAgeMs(HEADER_BYTES + TLS_RECORD_BYTES);
-
-        KnownBugs.expectFailure("known bug 16", () -> assertThat(maxAgeMs).isLessThan(StationLink.MAX_AGE_MS));
+        assertThat(measureMaxAgeMs(HEADER_BYTES + TLS_RECORD_BYTES)).isLessThan(StationLink.MAX_AGE_MS);
     }
 
     private long measureMaxAgeMs(int overheadBytes) {
@@ -52,7 +49,7 @@ class Iec104SlowLineTest extends AbstractIec104Test {
         dialStations(
                 HEADER + "A,A.Q0,double,5,1,,101\nA,A.VT,float,5,91,1\n",
                 Iec104Station.of("A", "A:2404").withSettings(Map.of("interrogationIntervalMs", 900)));
-        runUntil(() -> leader.isLinkUp("A"));
+        runUntil(() -> leader.hasReadings("A"));
         long maxAgeMs = 0;
         for (int round = 0; round < 100; round++) {
             deliverCommand("A.Q0", round % 2 == 0 ? Action.CLOSE : Action.OPEN);

@@ -3,6 +3,8 @@ package io.interlock.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.owner.OwnerPath;
+import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import io.interlock.transport.simulation.SimulatedProcess;
@@ -23,6 +25,7 @@ abstract class SimulatedGatewayTest {
 
     final SimulatedWorld world = new SimulatedWorld(1);
     final SimulatedProcess gatewayProcess = world.startProcess("g1");
+    final SimulatedStorage disk = new SimulatedStorage(1);
     final MeterRegistry registry = new SimpleMeterRegistry();
     final FakeLeader leader = startReplica("r1", 1);
     final FakeLeader follower = startReplica("r2", 0);
@@ -36,7 +39,7 @@ abstract class SimulatedGatewayTest {
         Network network = gatewayProcess.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"));
         Gateway unused = new Gateway(
                 new GatewayConfiguration(
-                        "g1", Path.of("tls"), "g1:1", Map.of("r1", "r1:1", "r2", "r2:1"), null, iec104, tuning),
+                        "g1", Path.of("tls"), null, "g1:1", Map.of("r1", "r1:1", "r2", "r2:1"), null, iec104, tuning),
                 new Gateway.Environment(
                         gatewayProcess,
                         List.of(gatewayProcess),
@@ -44,7 +47,8 @@ abstract class SimulatedGatewayTest {
                         network,
                         world.createRandom(),
                         () -> START_TIME.plusNanos(world.getTimeNs()),
-                        registry));
+                        registry,
+                        new OwnerPath.Disk(disk, disk.createExecutor(gatewayProcess))));
     }
 
     void runForMs(long durationMs) {

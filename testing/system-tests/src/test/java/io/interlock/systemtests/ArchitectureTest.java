@@ -167,7 +167,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"owner", "command"})
+    @ValueSource(strings = {"owner", "command", "relay"})
     void fieldLogicKnowsNoProtocol(String logicPackage) {
         noClasses()
                 .that()
@@ -175,7 +175,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "io.interlock.iec104..", "io.interlock.gateway.iec104", "io.interlock.gateway.eventexchange")
+                        "io.interlock.iec104..", "io.interlock.gateway.iec104", "io.interlock.gateway.proxy")
                 .check(CLASSES);
     }
 

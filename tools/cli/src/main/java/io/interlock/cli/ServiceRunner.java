@@ -21,13 +21,7 @@ public final class ServiceRunner {
         CompilerPriority.lowerInBackground();
         RocksDbLibrary.startLoading();
         ReplicaProcess process = ReplicaProcess.start(Json.read(configurationFile, ReplicaConfiguration.class));
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(
-                        () -> {
-                            process.close();
-                            LogQueue.flush();
-                        },
-                        "shutdown"));
+        addShutdownHook(process::close);
         AotCache.findConfigured().ifPresent(AotCache::createInBackground);
         String fatalError = process.awaitFatalError();
         LogQueue.flush();
@@ -38,12 +32,24 @@ public final class ServiceRunner {
     /** Returns only if this thread is interrupted. */
     public static int runGateway(Path configurationFile) {
         CompilerPriority.lowerInBackground();
-        try (GatewayProcess unused = GatewayProcess.start(Json.read(configurationFile, GatewayConfiguration.class))) {
-            AotCache.findConfigured().ifPresent(AotCache::createInBackground);
+        GatewayProcess process = GatewayProcess.start(GatewayConfiguration.readFile(configurationFile));
+        addShutdownHook(process::handOverStations);
+        AotCache.findConfigured().ifPresent(AotCache::createInBackground);
+        try {
             Thread.currentThread().join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
         return ExitCode.SOFTWARE;
+    }
+
+    private static void addShutdownHook(Runnable task) {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            task.run();
+                            LogQueue.flush();
+                        },
+                        "shutdown"));
     }
 }

@@ -138,6 +138,7 @@ public final class ClusterInitializer {
                 new GatewayConfiguration(
                         gateway.id(),
                         TLS_DIRECTORY,
+                        Path.of("data"),
                         gateway.getLinkAddress(),
                         mapAddresses(Host::getLinkAddress),
                         gateway.getHttpAddress(),

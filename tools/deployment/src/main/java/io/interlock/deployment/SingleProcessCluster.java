@@ -52,8 +52,7 @@ public final class SingleProcessCluster implements AutoCloseable {
 
         deployment.replicas().forEach(this::startReplica);
         gateways = deployment.gateways().stream()
-                .map(host ->
-                        GatewayProcess.start(Json.read(directory.getGatewayFile(host), GatewayConfiguration.class)))
+                .map(host -> GatewayProcess.start(GatewayConfiguration.readFile(directory.getGatewayFile(host))))
                 .toList();
 
         replicas.keySet().forEach(this::waitUntilReady);

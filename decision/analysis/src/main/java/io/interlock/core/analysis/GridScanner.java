@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,7 +227,11 @@ public final class GridScanner {
                     if (model.isSwitch(point)
                             && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH
                             && topology.getReading(point) != Reading.OPEN) {
-                        earths.add(new Earth(model.getPoints().getId(point), model.getNode1(point), true, topology.getReading(point) == Reading.CLOSED));
+                        earths.add(new Earth(
+                                model.getPoints().getId(point),
+                                model.getNode1(point),
+                                true,
+                                topology.getReading(point) == Reading.CLOSED));
                     }
                 }
                 listTags(station, TagKind.PORTABLE_EARTH)

@@ -10,8 +10,6 @@ import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.OperatingTimes;
-import io.interlock.core.api.telemetry.PointValue;
-import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.decider.StateQueries;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.model.Action;
@@ -21,7 +19,6 @@ import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.supervision.AwaitedCommand;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -63,23 +60,21 @@ public final class ShadowObserver {
         this.state = state;
     }
 
-    /** Returns false if {@link #observeEntry} would ignore {@code entry}. */
-    public static boolean mayReportMovement(LogEntry entry) {
-        return entry.content() instanceof EntryContent.Telemetry telemetry
-                && telemetry.reports().stream().anyMatch(StationReport::hasData);
+    /** Returns false if {@link #observeEntry} would ignore {@code applied}. */
+    public static boolean mayReportMovement(AppliedEntry applied) {
+        EntryContent content = applied.entry().content();
+        return (content instanceof EntryContent.Telemetry || content instanceof EntryContent.Streams)
+                && !applied.effects().reportedChanges().isEmpty();
     }
 
     /** Takes the next entry. The movements that start in it beyond {@code maxCheckCount} stay unobserved. */
     public List<Result> observeEntry(AppliedEntry applied, int maxCheckCount) {
-        if (!(applied.entry().content() instanceof EntryContent.Telemetry telemetry)) {
+        if (!mayReportMovement(applied)) {
             return List.of();
         }
         state.moveToVersion(applied.predecessor());
         EntryScan scan = new EntryScan(maxCheckCount);
-        telemetry.reports().stream()
-                .filter(report ->
-                        report.hasData() && state.getSupervision().getPilot().isShadow(report.station()))
-                .forEach(scan::scanReport);
+        applied.effects().reportedChanges().forEach(change -> scan.scanValue(change.point(), change.current()));
         state.moveToVersion(applied.successor());
         return scan.arrivals.stream().map(this::createResult).toList();
     }
@@ -116,25 +111,11 @@ public final class ShadowObserver {
             remainingCheckCount = maxCheckCount;
         }
 
-        void scanReport(StationReport report) {
-            if (report.snapshot() != null) {
-                Map<String, PointValue> values = new HashMap<>();
-                report.snapshot().readings().forEach(reading -> values.put(reading.point(), reading.value()));
-                for (int point : model.getStationPoints(model.getStations().requireIndex(report.station()))) {
-                    scanValue(point, values.get(model.getPoints().getId(point)));
-                }
-            }
-            for (StationReport.PointChange change : report.changes()) {
-                int point = model.getPoints().requireIndex(change.point());
-                if (change.passedPosition() != null) {
-                    scanValue(point, PointValue.valueOf(change.passedPosition().name()));
-                }
-                scanValue(point, change.value());
-            }
-        }
-
-        private void scanValue(int point, @Nullable PointValue value) {
-            if (!model.isSwitch(point)) {
+        void scanValue(int point, Reading value) {
+            if (!model.isSwitch(point)
+                    || !state.getSupervision()
+                            .getPilot()
+                            .isShadow(model.getSwitch(point).station())) {
                 return;
             }
             SwitchState previous = switchStates.computeIfAbsent(
@@ -144,12 +125,11 @@ public final class ShadowObserver {
                             TRAVEL_READINGS.contains(
                                     state.getTables().stations().getReported(point))));
             Reading origin = previous.lastKnown();
-            boolean isKnown = value == PointValue.OPEN || value == PointValue.CLOSED;
-            Reading current = value == PointValue.OPEN ? Reading.OPEN : Reading.CLOSED;
-            boolean mayBeTravelling = value != null && TRAVEL_READINGS.contains(Reading.valueOf(value.name()));
-            switchStates.put(point, new SwitchState(isKnown ? current : origin, mayBeTravelling));
+            boolean isKnown = !value.isUnknown();
+            boolean mayBeTravelling = TRAVEL_READINGS.contains(value);
+            switchStates.put(point, new SwitchState(isKnown ? value : origin, mayBeTravelling));
             String device = model.getPoints().getId(point);
-            if (origin == null || (isKnown && current == origin)) {
+            if (origin == null || value == origin) {
                 departureByDevice.remove(device);
                 return;
             }
@@ -162,7 +142,7 @@ public final class ShadowObserver {
                                 ? checkDeparture(point, origin)
                                 : null);
             }
-            if (value == PointValue.INTERMEDIATE) {
+            if (value == Reading.INTERMEDIATE) {
                 departureByDevice.computeIfPresent(device, (key, departure) -> departure.markCertain());
             }
             if (isKnown) {
@@ -175,15 +155,15 @@ public final class ShadowObserver {
         }
 
         /** Returns whether {@code value} shows that {@code device} had not started to move at {@code departure}. */
-        private boolean isOutdated(Departure departure, int device, @Nullable PointValue value) {
+        private boolean isOutdated(Departure departure, int device, Reading value) {
             if (departure.isCertain()) {
                 return false;
             }
-            long maxAgeMs = value == PointValue.INTERMEDIATE
+            long maxAgeMs = value == Reading.INTERMEDIATE
                     ? StationLink.MAX_AGE_MS
                     : OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), false);
-            return value == null
-                    || value == PointValue.BAD_QUALITY
+            return value == Reading.NEVER_REPORTED
+                    || value == Reading.BAD_QUALITY
                     || state.getLogTimeMs() - departure.logTimeMs() > maxAgeMs;
         }
 

@@ -29,6 +29,12 @@ public enum AlarmCode {
     /** A station is fresh, but one of its common addresses does not answer. Below its level, a leader ignores the fallback. */
     @SinceLevel(value = 4, fallback = "FOREIGN_MASTER")
     COMMON_ADDRESS_LOST(false, Alarm.Priority.MEDIUM),
+    /** The write-ahead log of a gateway is unusable, full or slow. Below its level, a leader ignores the fallback. */
+    @SinceLevel(value = 5, fallback = "FOREIGN_MASTER")
+    GATEWAY_DISK_FAILED(false, Alarm.Priority.MEDIUM),
+    /** The proxy has dropped status events that the SCADA had not acknowledged. */
+    @SinceLevel(5)
+    SCADA_EVENTS_MISSED(false, Alarm.Priority.MEDIUM),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
     UNRECOGNIZED(false, Alarm.Priority.LOW);
@@ -48,7 +54,7 @@ public enum AlarmCode {
 
     /** Returns false if there is no condition that could return to normal, so that an acknowledgement ends the alarm. */
     public boolean hasCondition() {
-        return this != COMMAND_FAILED;
+        return this != COMMAND_FAILED && this != SCADA_EVENTS_MISSED;
     }
 
     /** Returns whether the alarm concerns the service's own links and processes instead of the grid. */
@@ -56,13 +62,14 @@ public enum AlarmCode {
         return this == LINK_LOST
                 || this == LINK_DEGRADED
                 || this == GATEWAY_LOST
+                || this == GATEWAY_DISK_FAILED
                 || this == REPLICA_LOST
                 || this == COMMON_ADDRESS_LOST;
     }
 
     /** Returns whether gateways report the condition, in which case the alarm's elements name them. */
     public boolean isReportedByGateway() {
-        return this == REPLY_CONTRADICTS_EVENT || this == COMMON_ADDRESS_LOST;
+        return this == REPLY_CONTRADICTS_EVENT || this == COMMON_ADDRESS_LOST || this == GATEWAY_DISK_FAILED;
     }
 
     public Alarm.Priority getPriority() {

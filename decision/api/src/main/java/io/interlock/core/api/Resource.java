@@ -22,6 +22,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = RejectedRequest.class, name = "rejectedRequest"),
     @JsonSubTypes.Type(value = MembershipChange.class, name = "membershipChange"),
     @JsonSubTypes.Type(value = SuspensionExpiry.class, name = "suspensionExpiry"),
+    @JsonSubTypes.Type(value = MissedEvents.class, name = "missedEvents"),
     @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
 })
 public sealed interface Resource
@@ -43,4 +44,5 @@ public sealed interface Resource
                 RejectedRequest,
                 MembershipChange,
                 SuspensionExpiry,
+                MissedEvents,
                 Acknowledgement {}

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingDevices the devices that the station is moving without an outstanding permit, as after a restore
  * @param activeGateway the gateway whose IEC 104 connection provides the readings and sends the commands
  * @param problems why each gateway cannot fully read an IEC 104 station, with the setting that would help
+ * @param quarantine null unless the station is connected, and its replies do not count yet
  */
 public record StationLink(
         String station,
@@ -21,7 +22,8 @@ public record StationLink(
         List<String> gateways,
         List<String> pendingDevices,
         @SinceLevel(2) @Nullable String activeGateway,
-        @SinceLevel(2) Map<String, String> problems)
+        @SinceLevel(2) Map<String, String> problems,
+        @SinceLevel(value = 5, omittable = true) @Nullable Quarantine quarantine)
         implements Resource {
     public static final long MAX_AGE_MS = 2_000;
 
@@ -42,7 +44,8 @@ public record StationLink(
                 other.gateways,
                 other.pendingDevices,
                 other.activeGateway,
-                other.problems));
+                other.problems,
+                other.quarantine));
     }
 
     public static int countFresh(List<StationLink> links) {

@@ -17,6 +17,7 @@ import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.api.telemetry.StreamRecord.ChangedReading;
 import io.interlock.core.api.telemetry.StreamRecord.FullReadings;
 import io.interlock.core.api.telemetry.StreamRecord.SwitchEvent;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
@@ -24,8 +25,10 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.ownership.OwnershipTable;
 import io.interlock.core.state.ownership.StationOwner;
 import io.interlock.core.telemetry.StreamFilter;
+import io.interlock.core.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +49,7 @@ class OwnedStreamTest {
     private final TestInterlock interlock = new TestInterlock(createNetwork().buildDefinition());
     private final List<Movement> movements = new ArrayList<>();
     private long nextRunId;
+    private long wallTimeMs;
     private final Owner owner = startOwner("g1");
 
     /** One process of a gateway, with one stream whose id is that of the run. */
@@ -66,7 +70,8 @@ class OwnedStreamTest {
                     Stream.of(contents)
                             .map(content -> new StreamRecord("A", runId, content))
                             .toList(),
-                    List.of(new StreamBatch.Mark("A", runId, interlock.createWatermark(0), true)));
+                    List.of(new StreamBatch.Mark("A", runId, interlock.createWatermark(0), true)),
+                    wallTimeMs);
             recordCount = batch.computeEndIndex();
             return batch;
         }
@@ -113,7 +118,8 @@ class OwnedStreamTest {
             owner.send(new StreamRecord.Gap());
         }
 
-        owner.send(new StreamRecord.Handover("g2", successor.runId + epochOffset, List.of()));
+        owner.send(new StreamRecord.Handover(
+                "g2", successor.runId + epochOffset, interlock.getState().getLogTimeMs(), List.of()));
         assertThat(getOwner().gateway()).isEqualTo(hasGap ? "g1" : "g2");
         assertThat(interlock.getReading("Q0").isUnknown()).isTrue();
         interlock.reloadFollower();
@@ -158,6 +164,51 @@ class OwnedStreamTest {
         interlock.changePoint("Q0", PointValue.OPEN);
 
         assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+    }
+
+    @Test
+    void stationThatNoGatewayDialsCanUseTheStationLink() {
+        interlock.getDecider().decideReport(new EntryContent.Setups("g1", List.of(), List.of("A")));
+
+        interlock.restartStation("A");
+        interlock.changePoint("Q0", PointValue.OPEN);
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.OPEN);
+    }
+
+    @Test
+    void newStreamWithoutACommandDelayEndsNoRunningCommand() {
+        String permitId = interlock.requestAndDispatch("Q0", Action.OPEN).permitId();
+        interlock.getDecider().decideReport(new EntryContent.GrantOwner("g2", List.of("A")));
+
+        new Owner("g2")
+                .send(new StreamRecord.Started(1, getOwner().epoch(), 0, false), createReadings(PointValue.CLOSED));
+
+        assertThat(interlock
+                        .getState()
+                        .getTables()
+                        .permits()
+                        .findPermit(permitId)
+                        .progress()
+                        .isPending())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void onlyAnUnconfirmedEventOfTheReplacedOwnerContradictsTheOldPosition(boolean isLate, boolean isConfirmed) {
+        if (isLate) {
+            startOwner("g2");
+        }
+
+        owner.send(
+                createUnknown(),
+                createEvent(OPEN, 1L),
+                isConfirmed ? new ChangedReading("Q0", PointValue.OPEN) : createUnknown());
+        startOwner("g2");
+
+        assertThat(getOwner().contradictions().contains(new StreamRecord.Contradiction("Q0", 0, PointValue.CLOSED)))
+                .isNotEqualTo(isConfirmed);
     }
 
     @Test
@@ -209,10 +260,10 @@ class OwnedStreamTest {
                 .send(
                         new SwitchEvent("Q0", OPEN, 5_000L, true),
                         new SwitchEvent("Q0", CLOSED, 4_000L, true),
-                        new SwitchEvent("Q0", OPEN, 1_000L, true));
+                        new SwitchEvent("Q0", OPEN, -200_000L, true));
 
         assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE EVENT", "OPEN EVENT");
-        assertThat(movements).map(movement -> movement.source().timeTagMs()).containsExactly(5_000L, 4_000L, 1_000L);
+        assertThat(movements).map(movement -> movement.source().timeTagMs()).containsExactly(5_000L, 4_000L, -200_000L);
     }
 
     @Test
@@ -252,6 +303,97 @@ class OwnedStreamTest {
         assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE INFERRED");
         assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
         assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
+    }
+
+    /**
+     * The breaker starts closed. A step is a reading (R), an event of the owner (E), one in its backlog (B), a late event of the
+     * previous owner (L), or a gap (G). The position follows, and then the time tag or, for a reading, the time of its upload.
+     */
+    @ParameterizedTest
+    @CsvSource({
+        // Readings overtake a refresh of the old position, or several changes.
+        "RO50 EC10 EO20, OPEN",
+        "G RO50 BC10 BO20, OPEN",
+        "RO50 RC60 EO20 EC30, OPEN CLOSE",
+        "RO50 RC60 EO EC, OPEN CLOSE",
+        "RO50 EO10 EC20 EO30, OPEN CLOSE OPEN",
+        // The event of the first movement is lost.
+        "RO50 EC60 EO70, OPEN CLOSE OPEN",
+        "RO50 EC EO, OPEN CLOSE OPEN",
+        "RO50 RC60 EO70 EC80, OPEN CLOSE OPEN CLOSE",
+        "RO900000 EC60 EO70, OPEN CLOSE OPEN",
+        // The station repeats a refresh that the first connection did not report.
+        "EO20 G BC10 BO20 RO50, OPEN",
+        // A shared queue repeats an event behind a later one.
+        "G BC20 BO10 RC50, OPEN CLOSE",
+        "EO20 RO30 LC10, OPEN",
+        "EO30 LO10 LC20, OPEN CLOSE OPEN",
+        "EC30 RC40 LO10 LC20, OPEN CLOSE",
+        "EC20 RC40 LO10 LC20, OPEN CLOSE",
+        // The station's clock is set back.
+        "EO5000 EC6000 EO10 EC20, OPEN CLOSE OPEN CLOSE"
+    })
+    void recordsEachMovementOnceInAnyOrderOfArrival(String steps, String expectedActions) {
+        Owner current = startOwner("g2");
+        current.send(createReadings(PointValue.CLOSED));
+
+        for (String step : steps.split(" ", -1)) {
+            Position position = step.contains("O") ? OPEN : CLOSED;
+            Long timeMs = step.length() > 2 ? Long.valueOf(step.substring(2)) : null;
+            wallTimeMs = Math.max(wallTimeMs, timeMs == null ? 0 : timeMs);
+            switch (step.charAt(0)) {
+                case 'R' -> current.send(createReadings(position == OPEN ? PointValue.OPEN : PointValue.CLOSED));
+                case 'G' -> current.send(new StreamRecord.Gap());
+                case 'L' -> owner.send(createEvent(position, timeMs));
+                default -> current.send(createUnknown(), new SwitchEvent("Q0", position, timeMs, step.startsWith("B")));
+            }
+        }
+
+        assertThat(describeMovements())
+                .map(text -> text.substring(0, text.indexOf(' ')))
+                .containsExactly(expectedActions.split(" ", -1));
+    }
+
+    /** The events of the first opening and close are lost, and those of a second one have no tags. */
+    @Test
+    void tripAndRecloseDirectlyAfterLostEventsPassForThem() {
+        owner.send(new ChangedReading("Q0", PointValue.OPEN), new ChangedReading("Q0", PointValue.CLOSED));
+
+        owner.send(createUnknown(), createEvent(OPEN, null), createEvent(CLOSED, null));
+
+        List<String> recorded = describeMovements();
+        KnownBugs.expectFailure("known bug 31", () -> assertThat(recorded).hasSize(4));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7000, true", "9000, false"})
+    void streamWithoutAQuarantineStartsOnlySoonAfterItsHandover(long delayMs, boolean isStarted) {
+        Owner successor = new Owner("g2");
+        owner.send(new StreamRecord.Handover(
+                "g2", successor.runId, interlock.getState().getLogTimeMs(), List.of()));
+        interlock.advanceSilently(delayMs);
+
+        successor.send(new StreamRecord.Started(1, getOwner().epoch(), 0, true), createReadings(PointValue.CLOSED));
+
+        assertThat(interlock.getReading("Q0") == Reading.CLOSED).isEqualTo(isStarted);
+    }
+
+    @Test
+    void gapKeepsTheRetainedValueUntilAnEventShowsAMovement() {
+        int device = interlock.getState().getModel().getPoints().requireIndex("Q0");
+        Supplier<Reading> retainedValue = () -> interlock
+                .getState()
+                .getTables()
+                .grid()
+                .getTopology()
+                .getRetainedReadings()
+                .findReading(device, Long.MIN_VALUE);
+
+        Owner successor = startOwner("g2");
+        assertThat(retainedValue.get()).isEqualTo(Reading.CLOSED);
+        successor.send(createEvent(OPEN, 1L));
+
+        assertThat(retainedValue.get()).isNull();
     }
 
     @Test

@@ -33,6 +33,10 @@ final class ReasonTexts {
         this.ages = ages;
     }
 
+    ReadingAges getAges() {
+        return ages;
+    }
+
     /** Fills a template about {@code permit}. {@code rule} is the code that the permit is involved in. */
     ReasonClause describePermit(MessageTemplate template, OutstandingCommand permit, ReasonCode rule) {
         ReasonClause command = RefusalText.describeCommand(model, SwitchMovement.of(model, permit.command()));
@@ -88,14 +92,22 @@ final class ReasonTexts {
             case INTERMEDIATE -> "in travel";
             case FAULTY -> "faulty indication";
             case BAD_QUALITY -> "bad quality";
-            case NEVER_REPORTED -> "never reported";
-            case STALE -> age;
+            case NEVER_REPORTED -> appendOutage("never reported", point);
+            case STALE -> appendOutage(age, point);
             case UNCONFIRMED -> "change not yet confirmed";
             case COMMAND_PENDING -> "the station is executing a command";
-            case UNREACHABLE -> "station unreachable, " + age;
+            case UNREACHABLE -> appendOutage("station unreachable, " + age, point);
             case LIVE -> "its voltage may be about to go";
             case OPEN, CLOSED, DEAD -> throw new IllegalArgumentException("point " + point + " has a known reading");
         };
+    }
+
+    private String appendOutage(String cause, int point) {
+        String outage = ages.describeOutage(point);
+        if (outage == null) {
+            return cause;
+        }
+        return ages.isInQuarantine(point) ? outage : cause + "; " + outage;
     }
 
     UnknownDevice createUnknownDevice(int point) {

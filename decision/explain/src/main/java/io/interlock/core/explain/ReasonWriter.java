@@ -38,14 +38,14 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
             RefusalText text = formatText(
                     code,
                     texts.describePermit(MessageTemplate.DEVICE_RESERVED, permit, code),
-                    Uncertainty.ofPermit(state, permit).getRemedy());
+                    Uncertainty.ofPermit(state, texts.getAges(), permit).getRemedy());
             return text.toReason(code, Certainty.CERTAIN, texts.createConflict(permit));
         } else if (code == ReasonCode.POSITION_UNKNOWN) {
             String clause = MessageTemplate.POSITION_UNKNOWN.formatText(Map.of("cause", texts.describeCause(device)));
             RefusalText text = formatText(
                     code,
                     ReasonClause.of(clause),
-                    Uncertainty.ofPoint(state, device).getRemedy());
+                    Uncertainty.ofPoint(state, texts.getAges(), device).getRemedy());
             return new Reason(
                     code,
                     RuleMode.LOCKED,
@@ -73,7 +73,8 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
         int[] points = Arrays.stream(decidingPoints)
                 .filter(point -> !UncertainCause.isTripped(state, point))
                 .toArray();
-        UncertainCause cause = UncertainCause.selectCause(state, points, dependency.activePoints(), null);
+        UncertainCause cause =
+                UncertainCause.selectCause(state, texts.getAges(), points, dependency.activePoints(), null);
         if (dependency.isUndecided()) {
             finding = finding.withDetail(ReasonClause.of("Too many positions are uncertain to exclude that"));
         } else if (reclosing != null) {
@@ -85,7 +86,7 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
         // A dispatched command blocks an opening only within its operating window.
         Uncertainty uncertainty = movement.isOpening() && permit.phase() == OutstandingCommand.Phase.DISPATCHED
                 ? Uncertainty.DISPATCHED
-                : Uncertainty.ofPermit(state, permit);
+                : Uncertainty.ofPermit(state, texts.getAges(), permit);
         return assembleReason(
                 ReasonCode.PERMIT_CONFLICT,
                 RuleMode.LOCKED,
@@ -100,10 +101,14 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
         Reference target = detail.evidence().target();
         String targetId = target == null ? null : target.id();
         int[] points = listUncertainPoints(dependency);
-        UncertainCause cause = UncertainCause.selectCause(state, points, dependency.activePoints(), targetId);
+        UncertainCause cause =
+                UncertainCause.selectCause(state, texts.getAges(), points, dependency.activePoints(), targetId);
         ReasonClause finding = detail.finding();
         String remedy = targetId != null && Rules.getRule(code).namesDisconnectors()
-                ? Uncertainty.ofPoint(state, state.getModel().getPoints().requireIndex(targetId))
+                ? Uncertainty.ofPoint(
+                                state,
+                                texts.getAges(),
+                                state.getModel().getPoints().requireIndex(targetId))
                         .getRemedy()
                 : isInseparable(code, detail.evidence()) ? INSEPARABLE_REMEDY : Remedies.getRemedy(code);
         if (dependency.isUndecided()) {

@@ -19,14 +19,14 @@ record UncertainCause(
         @Nullable OutstandingCommand permit) {
     /** Selects the most persistent of {@code points}, and among equals the point {@code preferredId} or else the first. */
     static @Nullable UncertainCause selectCause(
-            TopologyState state, int[] points, IntList activePoints, @Nullable String preferredId) {
+            TopologyState state, ReadingAges ages, int[] points, IntList activePoints, @Nullable String preferredId) {
         int preferred = preferredId == null
                 ? IdIndex.ABSENT
                 : state.getModel().getPoints().findIndex(preferredId);
         int selected = IdIndex.ABSENT;
         Uncertainty highest = null;
         for (int point : points) {
-            Uncertainty uncertainty = Uncertainty.ofPoint(state, point);
+            Uncertainty uncertainty = Uncertainty.ofPoint(state, ages, point);
             if (highest == null
                     || uncertainty.compareTo(highest) > 0
                     || (uncertainty == highest && point == preferred)) {

@@ -13,6 +13,7 @@ enum Uncertainty {
     DISPATCHED("retry when that command has completed"),
     /** A breaker whose auto-reclose can still follow its trip. */
     RECLOSING("retry when its auto-reclose time has passed"),
+    QUARANTINED("retry when the replies of its station count again"),
     ISSUED(Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT)),
     /** No permit accounts for the movement, so the contact may be stuck. */
     IN_TRAVEL("have it checked on site if that lasts"),
@@ -26,7 +27,7 @@ enum Uncertainty {
         this.remedy = remedy;
     }
 
-    static Uncertainty ofPoint(TopologyState state, int point) {
+    static Uncertainty ofPoint(TopologyState state, ReadingAges ages, int point) {
         Uncertainty ofPermits = state.getStatus(point) == Status.RECLOSING ? RECLOSING : DISTRUSTED;
         for (OutstandingCommand permit : state.getOutstanding(point)) {
             ofPermits = ofPermits.selectMorePersistent(
@@ -41,14 +42,15 @@ enum Uncertainty {
                     case OPEN, CLOSED, DEAD, LIVE -> ofPermits;
                     case UNCONFIRMED -> UNCONFIRMED;
                     case INTERMEDIATE, COMMAND_PENDING -> ofPermits == DISPATCHED ? DISPATCHED : IN_TRAVEL;
-                    case STALE, UNREACHABLE -> SILENT;
-                    case FAULTY, BAD_QUALITY, NEVER_REPORTED -> DEFECTIVE;
+                    case STALE, UNREACHABLE -> ages.isInQuarantine(point) ? QUARANTINED : SILENT;
+                    case NEVER_REPORTED -> ages.isInQuarantine(point) ? QUARANTINED : DEFECTIVE;
+                    case FAULTY, BAD_QUALITY -> DEFECTIVE;
                 });
     }
 
     /** A dispatched command ends only by a report of its device. */
-    static Uncertainty ofPermit(TopologyState state, OutstandingCommand permit) {
-        return permit.isDispatched() ? ofPoint(state, permit.command().device()) : ISSUED;
+    static Uncertainty ofPermit(TopologyState state, ReadingAges ages, OutstandingCommand permit) {
+        return permit.isDispatched() ? ofPoint(state, ages, permit.command().device()) : ISSUED;
     }
 
     String getRemedy() {

@@ -4,6 +4,7 @@ import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.state.table.ReportedChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldCommands the commands to deliver
  * @param proposedModel a model for which {@link InterlockState#prepareActivation} should run in the background
  * @param modelChanged whether the entry activated a model
+ * @param reportedChanges the changes of what stations report, in sequence
  * @param hasPossibleTrip whether the entry reported an opening that counts as a trip
  */
 public record Effects(
@@ -26,6 +28,7 @@ public record Effects(
 
         @Nullable EncodedModel proposedModel,
         boolean modelChanged,
-        boolean hasPossibleTrip) {
-    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), null, false, false);
+        boolean hasPossibleTrip,
+        List<ReportedChange> reportedChanges) {
+    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), null, false, false, List.of());
 }

@@ -3,7 +3,9 @@ package io.interlock.core.telemetry;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ownership.RestoreWindow;
 import io.interlock.core.state.ownership.StationOwner;
 import io.interlock.core.state.table.StationStream;
 import java.util.List;
@@ -31,13 +33,14 @@ public final class StreamFilter {
         List<StreamBatch.Mark> marks = batch.marks().stream()
                 .filter(mark -> isMarkUsable(state, mark, logTimeMs))
                 .toList();
-        return new StreamBatch(batch.runId(), batch.firstIndex() + appliedCount, records, marks);
+        return new StreamBatch(batch.runId(), batch.firstIndex() + appliedCount, records, marks, batch.wallTimeMs());
     }
 
     /** Returns the marks of {@code batch}, which {@code state} has applied, whose stream can never change a reading. */
     public static List<StreamBatch.Mark> listReplacedStreams(InterlockState state, String gateway, StreamBatch batch) {
         return batch.marks().stream()
-                .filter(mark -> !isCurrent(state, gateway, batch, mark))
+                .filter(mark -> state.getModel().getStations().findIndex(mark.station()) != IdIndex.ABSENT
+                        && !isCurrent(state, gateway, batch, mark))
                 .toList();
     }
 
@@ -46,8 +49,38 @@ public final class StreamFilter {
         return batch.marks().stream()
                 .filter(mark -> mark.hasReadings()
                         && isCurrent(state, gateway, batch, mark)
-                        && getStream(state, mark.station()).coverage() != StationStream.Coverage.COMPLETE)
+                        && needsFullReadings(state, mark.station()))
                 .map(StreamBatch.Mark::station)
+                .toList();
+    }
+
+    private static boolean needsFullReadings(InterlockState state, String station) {
+        RestoreWindow window = state.getOwnership().findRestoreWindow();
+        return getStream(state, station).coverage() != StationStream.Coverage.COMPLETE
+                || (window != null
+                        && window.hasEndedCommand(
+                                station,
+                                state.getSupervision()
+                                        .getEvidence(station)
+                                        .setups()
+                                        .keySet(),
+                                state.getTables()));
+    }
+
+    /** Returns the stations to which {@code batch}, which {@code state} has applied, may have given another owner or other contradictions. */
+    public static List<String> listChangedGrants(InterlockState state, String gateway, StreamBatch batch) {
+        return batch.records().stream()
+                .filter(record -> {
+                    StationOwner owner = state.getOwnership().findOwner(record.station());
+                    return owner != null
+                            && (record.content() instanceof StreamRecord.Handover
+                                    || ((record.content() instanceof StreamRecord.SwitchEvent
+                                                    || record.content() instanceof StreamRecord.ChangedReading
+                                                    || record.content() instanceof StreamRecord.Contradiction)
+                                            && !owner.hasStream(gateway, batch.runId(), record.streamId())));
+                })
+                .map(StreamRecord::station)
+                .distinct()
                 .toList();
     }
 

@@ -112,7 +112,8 @@ class GridSummaryTest {
         for (int point = 0; point < MODEL.getPoints().size(); point++) {
             topology.setReading(point, readings.getOrDefault(MODEL.getPoints().getId(point), Reading.CLOSED));
         }
-        StationLink link = new StationLink("", StationLink.Status.FRESH, 0L, List.of(), List.of(), null, Map.of());
+        StationLink link =
+                new StationLink("", StationLink.Status.FRESH, 0L, List.of(), List.of(), null, Map.of(), null);
         return new GridSummary(topology, Coloring.colorGrid(topology), Collections.nCopies(2, link), new int[2]);
     }
 }

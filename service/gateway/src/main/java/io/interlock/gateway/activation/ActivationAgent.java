@@ -1,16 +1,17 @@
 package io.interlock.gateway.activation;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.gateway.owner.OwnershipAgent;
 import io.interlock.protocol.gateway.ConnectionState.Phase;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,37 +36,30 @@ public final class ActivationAgent implements ConnectionListener {
     private final ActivationClient client;
     private final List<String> stations;
     private final boolean isProxied;
-    private final @Nullable BooleanSupplier grantCheck;
+    private final OwnershipAgent ownership;
     private final DialSuspension suspension;
     private boolean isSuspensionReported;
     private @Nullable StationChannel channel;
     private Phase phase = Phase.DOWN;
     private Cancellable silenceTimer = () -> {};
-    private Runnable handoverListener = () -> {};
     private long connectionEpoch;
     private long startNs;
     private long lastAsduNs;
     private long lastLeaderlessActivationNs;
 
-    /** {@code grantCheck} is null unless only the owner of the stations may start, and then returns true if this gateway may. */
     public ActivationAgent(
             EventLoop loop,
             ActivationClient client,
             List<String> stations,
             boolean isProxied,
-            @Nullable BooleanSupplier grantCheck) {
-        this.grantCheck = grantCheck;
+            OwnershipAgent ownership) {
+        this.ownership = ownership;
         this.loop = loop;
         this.client = client;
         this.stations = stations.stream().sorted().toList();
         this.isProxied = isProxied;
         suspension = new DialSuspension(loop.getMonotonicTimeNs());
         lastLeaderlessActivationNs = loop.getMonotonicTimeNs() - LEADERLESS_ACTIVATION_INTERVAL_NS;
-    }
-
-    /** Sets the task that runs whenever the leader reports that another gateway is active. */
-    public void setHandoverListener(Runnable listener) {
-        handoverListener = listener;
     }
 
     /** Returns whether STARTDT was sent on the current connection. */
@@ -92,6 +86,7 @@ public final class ActivationAgent implements ConnectionListener {
 
     private boolean isLeaderlessActivationDue() {
         return client.isLeaderless()
+                && ownership.mayStartWithoutGrant()
                 && !client.isActiveAtPeer(stations.getFirst())
                 && loop.getMonotonicTimeNs() - lastLeaderlessActivationNs >= LEADERLESS_ACTIVATION_INTERVAL_NS;
     }
@@ -101,7 +96,8 @@ public final class ActivationAgent implements ConnectionListener {
         if (canActivateWithoutLeader()) {
             LOGGER.warn("Activating the connection to {} without a leader, at the SCADA's request", stations);
             lastLeaderlessActivationNs = loop.getMonotonicTimeNs();
-            activateConnection();
+            ownership.prepareStartWithoutGrant();
+            startTransfer();
         }
     }
 
@@ -162,17 +158,22 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     private void activateConnection() {
-        if (channel != null && phase == Phase.STANDBY && (grantCheck == null || grantCheck.getAsBoolean())) {
-            setPhase(Phase.STARTING);
-            channel.startTransfer();
+        if (phase == Phase.STANDBY && ownership.mayStartTransfer()) {
+            startTransfer();
+        } else if (isActivated() && ownership.tryAdoptConnection()) {
+            setPhase(phase);
         }
+    }
+
+    private void startTransfer() {
+        setPhase(Phase.STARTING);
+        requireNonNull(channel).startTransfer();
     }
 
     private void deactivateConnection() {
         if (channel != null && isActivated()) {
             channel.close("the leader chose another gateway");
         }
-        handoverListener.run();
     }
 
     private void closeIfReplaced() {
@@ -208,6 +209,7 @@ public final class ActivationAgent implements ConnectionListener {
                 newPhase,
                 startNs,
                 isSuspensionReported,
-                grantCheck == null ? null : connectionEpoch));
+                connectionEpoch,
+                isActivated() && ownership.needsGrant()));
     }
 }

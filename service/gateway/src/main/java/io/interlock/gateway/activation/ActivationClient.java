@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Reports the phases of a gateway's {@link ActivationAgent}s to the leader, and passes its choices to them. */
 public final class ActivationClient implements LeaderChannel.Listener {
@@ -26,7 +25,8 @@ public final class ActivationClient implements LeaderChannel.Listener {
             Phase phase,
             long startNs,
             boolean isDialingSuspended,
-            @Nullable Long ownerConnectionEpoch) {}
+            long connectionEpoch,
+            boolean needsGrant) {}
 
     public ActivationClient(LeaderChannel leader, PeerGateways peers) {
         this.peers = peers;
@@ -54,20 +54,16 @@ public final class ActivationClient implements LeaderChannel.Listener {
         leader.getLoop().execute(() -> {
             statusByStation.put(status.stations().getFirst(), status);
             // The stream of an owner is no link of its own.
-            boolean isLinked = status.ownerConnectionEpoch() != null
-                    ? status.phase().isConnected()
-                    : status.phase() == Phase.STANDBY;
-            status.stations().forEach(station -> leader.setStandby(station, isLinked));
+            status.stations()
+                    .forEach(
+                            station -> leader.setStandby(station, status.phase().isConnected()));
             sendReport(List.of(status));
         });
     }
 
     @Override
     public void onNewLeader() {
-        if (leader.getFormatLevel() < ReplicaToGateway.DialControl.FORMAT_LEVEL) {
-            // Such a leader, as after the restore of an old backup, would never end a suspension.
-            statusByStation.values().forEach(status -> status.agent().setDialingSuspended(false));
-        }
+
         if (!statusByStation.isEmpty()) {
             sendReport(statusByStation.values());
         }
@@ -91,6 +87,10 @@ public final class ActivationClient implements LeaderChannel.Listener {
     }
 
     private void sendReport(Collection<Status> statuses) {
+        if (!leader.canSend(GatewayToReplica.StreamUpload.class)) {
+            // A leader without grants would activate a connection that cannot start.
+            return;
+        }
         long nowNs = leader.getLoop().getMonotonicTimeNs();
         leader.sendToLeader(new GatewayToReplica.ConnectionReport(statuses.stream()
                 .map(status -> new ConnectionState(
@@ -99,7 +99,8 @@ public final class ActivationClient implements LeaderChannel.Listener {
                         status.phase(),
                         nowNs - status.startNs(),
                         status.isDialingSuspended(),
-                        status.ownerConnectionEpoch()))
+                        status.connectionEpoch(),
+                        status.needsGrant()))
                 .toList()));
     }
 }

@@ -1,13 +1,10 @@
 package io.interlock.gateway.activation;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.interlock.gateway.uplink.GatewayChannel;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.codec.BinaryCodec;
-import io.interlock.protocol.gateway.GatewayToGateway;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.PeerStatus;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -25,15 +22,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges {@link PeerStatus} with the other gateways, so that a gateway without a leader can tell its own partition from a
- * lost quorum. Each gateway dials the station address of every other, and one of the two connections suffices. The connections
- * also carry the {@link GatewayChannel}.
+ * lost quorum. Each gateway dials the station address of every other, and one of the two connections suffices. The status is advisory:
+ * it decides only whether a gateway without a leader serves the SCADA.
  */
 public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGateways.class);
@@ -47,7 +43,6 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
     private final String gatewayId;
     private final String stationAddress;
     private final LeaderChannel leader;
-    private final GatewayChannel channel;
     private final Network network;
 
     /** Confined to the event loop of {@link #leader}. An entry outlasts the leader that sent its address. */
@@ -59,9 +54,7 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
 
     private record Dialer(String address, Cancellable reconnector) {}
 
-    public PeerGateways(
-            String gatewayId, String stationAddress, LeaderChannel leader, GatewayChannel channel, Network network) {
-        this.channel = channel;
+    public PeerGateways(String gatewayId, String stationAddress, LeaderChannel leader, Network network) {
         this.gatewayId = gatewayId;
         this.stationAddress = stationAddress;
         this.leader = leader;
@@ -130,7 +123,6 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
     private final class PeerConnection implements ConnectionHandler {
         private final EventLoop loop;
         private Cancellable timer = () -> {};
-        private Consumer<GatewayToGateway> messageSender = message -> {};
         private @Nullable Connection connection;
         private boolean isFailureLogged;
         private int silentIntervalCount;
@@ -147,24 +139,14 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
             silentIntervalCount = 0;
             intervalsWithLeader = 0;
             timer = loop.schedulePeriodically(STATUS_INTERVAL_NS, () -> sendStatus(openedConnection));
-            Consumer<GatewayToGateway> sender =
-                    message -> loop.execute(() -> openedConnection.send(BinaryCodec.encode(message)));
-            messageSender = sender;
-            leader.getLoop().execute(() -> channel.addConnection(sender));
         }
 
         @Override
         public void onFrame(byte[] payload) {
             silentIntervalCount = 0;
-            GatewayToGateway message = BinaryCodec.decode(payload, GatewayToGateway.class);
-            if (message instanceof PeerStatus status) {
-                activeStationsByPeer.put(this, Set.copyOf(status.activeStations()));
-            } else {
-                String peerId =
-                        requireNonNull(requireNonNull(connection).getPeer()).id();
-                Consumer<GatewayToGateway> sender = messageSender;
-                leader.getLoop().execute(() -> channel.receiveMessage(peerId, sender, message));
-            }
+            activeStationsByPeer.put(
+                    this,
+                    Set.copyOf(BinaryCodec.decode(payload, PeerStatus.class).activeStations()));
         }
 
         @Override
@@ -175,8 +157,6 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
             }
             connection = null;
             timer.cancel();
-            Consumer<GatewayToGateway> sender = messageSender;
-            leader.getLoop().execute(() -> channel.removeConnection(sender));
             activeStationsByPeer.remove(this);
         }
 

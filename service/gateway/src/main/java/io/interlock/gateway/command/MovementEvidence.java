@@ -2,7 +2,6 @@ package io.interlock.gateway.command;
 
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
-import io.interlock.gateway.driver.StationProfile.EventQueue;
 import io.interlock.gateway.stream.RawValue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether one command causes the next movement of its switch to the target position. The station must have
  * accepted the command while the switch was in its original position, because an earlier movement may be a trip.
- *
- * <p>Only this connection orders a movement and a confirmation. Another gateway's event proves an earlier movement if it
- * arrives before the request is sent. After that it can be the command's own, on a faster link than the confirmation.
  */
 final class MovementEvidence {
     /** How long after the acceptance the event of a breaker's movement is expected. */
@@ -27,15 +23,6 @@ final class MovementEvidence {
     private final int originalPosition;
     private final BooleanSupplier hasReportedTarget;
     private final boolean wasFreshAtStart;
-
-    /** Whether this connection has shown no change since a request that was sent in the original position. */
-    private BooleanSupplier isUnchangedSinceRequest = () -> false;
-
-    /**
-     * Non-null while only another gateway's event shows the movement, and the station may have sent this connection none.
-     * It tests whether one has followed the confirmation.
-     */
-    private @Nullable BooleanSupplier hasOwnEvent;
 
     private boolean explainsMovement;
     private boolean hasPublishedTarget;
@@ -59,13 +46,12 @@ final class MovementEvidence {
         targetPosition = RawValue.toPosition(isClose);
         originalPosition = RawValue.toPosition(!isClose);
         hasReportedTarget = ReportCounts.watchEachContact(
-                station.listReportCounts(device), contact -> contact.getOrderedPositionCount(isClose));
+                station.listReportCounts(device), contact -> contact.getPositionCount(isClose));
         wasFreshAtStart = station.isFresh(nowMs);
-        watchChanges();
     }
 
     boolean explainsMovement() {
-        return explainsMovement && hasOwnEvent == null;
+        return explainsMovement;
     }
 
     boolean maySelectOperate() {
@@ -73,13 +59,12 @@ final class MovementEvidence {
     }
 
     void recordSelectConfirmation() {
-        maySelectOperate = wasFreshAtStart && isInOriginalPositionOnConnection();
-        requireOwnEventIfMoved();
+        maySelectOperate = wasFreshAtStart && isInOriginalPosition();
     }
 
     /** Records that the execute is being sent. {@code isDirect} is true if no select preceded it. */
     void recordExecute(boolean isDirect, long nowMs) {
-        watchChanges();
+
         // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
         if (!isDirect || station.isFresh(nowMs)) {
             evaluatePosition(nowMs);
@@ -96,7 +81,6 @@ final class MovementEvidence {
         if (isFirstResponse && !hasJustStartedTravel) {
             // A switch that has left its position earlier may have tripped.
             evaluatePosition(nowMs);
-            requireOwnEventIfMoved();
         }
     }
 
@@ -139,13 +123,10 @@ final class MovementEvidence {
 
     /** Call it after each frame. Returns true if an event has just proved that the command moves the switch. */
     boolean evaluateEvents(long nowMs) {
-        if (explainsMovement && departureMs == null && !isInOriginalPositionOnConnection()) {
+        if (explainsMovement && departureMs == null && !isInOriginalPosition()) {
             departureMs = nowMs;
         }
-        if (hasOwnEvent != null && !hasPublishedTarget && hasOwnEvent.getAsBoolean()) {
-            hasOwnEvent = null;
-            return explainsMovement;
-        }
+
         if (nowMs > eventDeadlineMs || hasPublishedTarget || !station.hasLatestValue(device, targetPosition)) {
             return false;
         }
@@ -156,7 +137,7 @@ final class MovementEvidence {
 
     /** Replies that contradict the latest event come from a stale cache, or show a trip, after which no event follows. */
     private void evaluatePosition(long nowMs) {
-        explainsMovement = isInOriginalPositionOnConnection();
+        explainsMovement = isInOriginalPosition();
         boolean awaitsEvent =
                 !explainsMovement && station.isFresh(nowMs) && station.hasCurrentEvent(device, originalPosition);
         eventDeadlineMs = awaitsEvent ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
@@ -166,26 +147,6 @@ final class MovementEvidence {
     private boolean hasStreamShownTarget() {
         return hasPublishedTarget
                 || (hasReportedTarget.getAsBoolean() && !station.hasLatestValue(device, targetPosition));
-    }
-
-    private void watchChanges() {
-        boolean wasInOriginalPosition = isInOriginalPosition();
-        BooleanSupplier hasChanged =
-                ReportCounts.watchAnyContact(station.listReportCounts(device), ReportCounts::getChangeCount);
-        isUnchangedSinceRequest = () -> wasInOriginalPosition && !hasChanged.getAsBoolean();
-    }
-
-    /** Call it at a confirmation. A station that sends each event to every connection needs no such proof. */
-    private void requireOwnEventIfMoved() {
-        if (isUnchangedSinceRequest.getAsBoolean()
-                && !isInOriginalPosition()
-                && station.getProfile().eventQueue() != EventQueue.PER_CONNECTION) {
-            hasOwnEvent = ReportCounts.watchAnyContact(station.listReportCounts(device), ReportCounts::getEventCount);
-        }
-    }
-
-    private boolean isInOriginalPositionOnConnection() {
-        return isInOriginalPosition() || isUnchangedSinceRequest.getAsBoolean();
     }
 
     private boolean isInOriginalPosition() {

@@ -10,12 +10,7 @@ import java.util.stream.IntStream;
 public final class ReportCounts {
     private int openCount;
     private int closedCount;
-    private int unorderedOpenCount;
-    private int unorderedClosedCount;
-    private int eventCount;
-    private int changeCount;
     private int pollCount;
-    private int lastValue;
 
     /** Returns a test for whether {@code counter} has advanced for each of {@code contacts} since this call. */
     static BooleanSupplier watchEachContact(List<ReportCounts> contacts, ToIntFunction<ReportCounts> counter) {
@@ -34,22 +29,6 @@ public final class ReportCounts {
     public void recordUndatedValue(int rawValue) {
         openCount += rawValue == RawValue.toPosition(false) ? 1 : 0;
         closedCount += rawValue == RawValue.toPosition(true) ? 1 : 0;
-        recordValue(rawValue);
-    }
-
-    /** Records the event of another polling gateway, which can overtake any frame of this connection. */
-    public void recordUnorderedValue(int rawValue) {
-        unorderedOpenCount += rawValue == RawValue.toPosition(false) ? 1 : 0;
-        unorderedClosedCount += rawValue == RawValue.toPosition(true) ? 1 : 0;
-    }
-
-    public void recordValue(int rawValue) {
-        changeCount += rawValue == lastValue ? 0 : 1;
-        lastValue = rawValue;
-    }
-
-    public void recordEvent() {
-        eventCount++;
     }
 
     public void recordPollStart() {
@@ -58,19 +37,7 @@ public final class ReportCounts {
 
     /** Returns how often the position was reported outside a reply, whether or not a reply confirmed it. */
     int getPositionCount(boolean isClosed) {
-        return getOrderedPositionCount(isClosed) + (isClosed ? unorderedClosedCount : unorderedOpenCount);
-    }
-
-    int getOrderedPositionCount(boolean isClosed) {
         return isClosed ? closedCount : openCount;
-    }
-
-    int getEventCount() {
-        return eventCount;
-    }
-
-    int getChangeCount() {
-        return changeCount;
     }
 
     int getPollCount() {

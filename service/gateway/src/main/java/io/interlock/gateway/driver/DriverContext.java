@@ -5,7 +5,6 @@ import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
-import io.interlock.gateway.uplink.CommandObservers;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.transport.EventLoop;
 import java.util.List;
@@ -24,7 +23,7 @@ public record DriverContext(
         StreamQueue queue,
         GatewayAlarms alarms,
         DiagnosisReporter diagnoses,
-        CommandObservers commandObservers,
+
         GatewayMetrics metrics,
         int maxStationUpdatesPerSecond,
         Set<StationSession> openSessions) {}

@@ -11,8 +11,6 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +36,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     private final long timerIntervalNs;
     private final ReadThrottle throttle;
     private @Nullable Connection connection;
-    private final Map<String, ChangeStream> streamsByStation = new LinkedHashMap<>();
+    private @Nullable ChangeStream stream;
     private Cancellable timer = () -> {};
     private long frameTokenCount;
 
@@ -135,28 +133,28 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     }
 
     protected final @Nullable ChangeStream getStream() {
-        return findStream(getStation());
+        return stream;
     }
 
-    public final @Nullable ChangeStream findStream(String station) {
-        return streamsByStation.get(station);
-    }
-
-    /** Replaces a station's stream with one that starts from {@code image}, after event {@code sequence}. */
-    public final ChangeStream startStream(ChangeStream.Header header, long sequence, PointImage image) {
+    /** Replaces the stream with one that starts from {@code image}, after event {@code sequence}. */
+    protected final ChangeStream startStream(ChangeStream.Header header, long sequence, PointImage image) {
         StationPoints catalogEntry = context.cluster().get().stations().get(header.station());
         if (catalogEntry == null) {
             throw new InvalidInputException("station '" + header.station() + "' is not in the model");
         }
-        ChangeStream previous = streamsByStation.get(header.station());
-        if (previous != null) {
-            previous.endStream();
-        }
+        endStream();
         frameTokenCount += (long) TOKENS_PER_DECLARED_POINT * image.getPointCount();
-        ChangeStream stream = new ChangeStream(header, sequence, image, this, context.queue());
-        streamsByStation.put(header.station(), stream);
+        stream = new ChangeStream(header, sequence, image, this, context.queue());
+
         stream.applyCatalog(catalogEntry);
         return stream;
+    }
+
+    private void endStream() {
+        if (stream != null) {
+            stream.endStream();
+            stream = null;
+        }
     }
 
     private void restartTimer() {
@@ -199,8 +197,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     private void releaseResources(String reason, boolean isClosedByPeer) {
         connection = null;
         timer.cancel();
-        streamsByStation.values().forEach(ChangeStream::endStream);
-        streamsByStation.clear();
+        endStream();
         context.openSessions().remove(this);
         handleClose(reason, isClosedByPeer);
     }

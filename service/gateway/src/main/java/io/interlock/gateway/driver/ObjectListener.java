@@ -7,8 +7,15 @@ import org.jspecify.annotations.Nullable;
  * asks the driver for an early poll.
  */
 public interface ObjectListener {
-    /** The time tag of an event as an instant, and its age at the arrival. Both depend on the station's wall clock. */
-    record EventTime(long epochMs, long ageMs) {}
+    /**
+     * What the station states about an event.
+     *
+     * @param timeTagMs on the station's wall clock, if the event has a valid tag
+     * @param isCommanded true if a remote command has caused it
+     */
+    record EventDetails(@Nullable Long timeTagMs, boolean isCommanded) {
+        public static final EventDetails NONE = new EventDetails(null, false);
+    }
 
     void onPollStart();
 
@@ -18,9 +25,15 @@ public interface ObjectListener {
     /** The reply to the latest poll has ended without this object. */
     void onOmission();
 
-    /** Receives a spontaneous or cyclic value. Only that of a switch can have a {@code time}. */
-    boolean onEvent(int rawValue, @Nullable EventTime time, long nowNs);
+    /** Receives a spontaneous or cyclic value.  */
+    boolean onEvent(int rawValue, EventDetails details, long nowNs);
 
     /** Receives a value of the station's image that answers no known request. */
     boolean onUndatedValue(int rawValue);
+
+    /** Data that cannot be decoded has arrived, and may show a change. */
+    boolean onUndecodableValue(long nowNs);
+
+    /** Returns false if the next event needs no {@link EventDetails}, which saves their decoding. */
+    boolean needsEventDetails(long nowNs);
 }

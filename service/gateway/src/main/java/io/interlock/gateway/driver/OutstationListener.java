@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
  * responses with requests. What they mean for readings, acknowledgements and commands is decided here. All methods run on one event loop.
  */
 public interface OutstationListener {
+    /** Returns why the outstation must not be dialed now, or null. */
+    @Nullable
+    String findDialObstacle();
+
     /** Until {@link StationConnection#acknowledgeThrough}, the connection acknowledges no frame before its timeout. */
     void onConnect(StationConnection connection);
 
@@ -16,11 +20,9 @@ public interface OutstationListener {
     /** Data transfer, which was requested at {@code startRequestNs}, has started, and the model has {@code station}. */
     StationListener onStationStart(String station, long startRequestNs);
 
-    /** The driver ignores the data of {@code station}, or has done so until now, because the model lacks it. */
-    default void onIgnoredStation(String station) {}
-
     /** Receives an event that precedes the first catalog, and so {@link #onStationStart}. */
-    default void onEarlyEvent(String station, int pointIndex, int contactIndex, int rawValue) {}
+    void onEarlyEvent(
+            String station, int pointIndex, int contactIndex, int rawValue, ObjectListener.EventDetails details);
 
     /** Follows the other callbacks of each frame that needs an acknowledgement. */
     void onFrameEnd(long nowNs);

@@ -13,8 +13,9 @@ public record PointLayout(String station, StationProfile profile, long maxComman
      *
      * @param pollGroup the poll that returns it
      * @param contactCount 2 for a switch with a closed and an open contact, in that order; otherwise 1
+     * @param canSynchronize true for a switch with an address that closes it through a synchronizer
      */
-    public record Point(String id, boolean isSensor, int pollGroup, int contactCount) {}
+    public record Point(String id, boolean isSensor, int pollGroup, int contactCount, boolean canSynchronize) {}
 
     public List<Integer> listPollGroups() {
         return points.stream().map(Point::pollGroup).distinct().toList();

@@ -1,17 +1,10 @@
 package io.interlock.gateway.driver;
 
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StreamRecord.GapCause;
 
 /** Receives the data of one station on one started connection. */
 public interface StationListener {
-    /** Why the data since the last poll may be incomplete. */
-    enum LossCause {
-        OVERFLOW,
-        RESTART,
-        /** A reply fits no request, so earlier ones may have counted for later polls. */
-        UNMATCHED_REPLY
-    }
-
     /** The indexes are those of the station's {@link PointLayout}. */
     ObjectListener getObjectListener(int pointIndex, int contactIndex);
 
@@ -19,7 +12,7 @@ public interface StationListener {
     void onPollEnd(int pollGroup, long sendTimeNs, boolean wasQueueEmpty);
 
     /** The driver has discarded the outstanding polls. */
-    void onEventLoss(LossCause cause);
+    void onEventLoss(GapCause cause);
 
     /** Receives each copy of a command that names this connection's epoch. */
     void onCommand(FieldCommand command, long operatingTimeMs, CommandChannel channel);

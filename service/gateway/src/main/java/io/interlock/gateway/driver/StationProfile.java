@@ -7,8 +7,11 @@ import java.util.concurrent.TimeUnit;
  * The properties of an outstation that its protocol does not reveal, and on which the interpretation of its data depends.
  *
  * @param maxCacheAgeMs the greatest age of the image with which it answers a poll; 0 if replies show the current image
+ * @param hasListeningStandby true if the standby may start its connection too, and then gets every event
+ * @param allowsHandover true if the configuration attests that a successor misses no event; a default does not
  */
-public record StationProfile(EventQueue eventQueue, long maxCacheAgeMs) {
+public record StationProfile(
+        EventQueue eventQueue, long maxCacheAgeMs, boolean hasListeningStandby, boolean allowsHandover) {
     public static final int DEFAULT_MAX_CACHE_AGE_MS = 10_000;
 
     /** Which connections get an event. */

@@ -27,7 +27,8 @@ public record ConfiguredStation(Iec104Station settings, List<PointAddress> point
                                 point.point(),
                                 point.type().isSensor(),
                                 point.commonAddress(),
-                                point.listMonitoredAddresses().size()))
+                                point.listMonitoredAddresses().size(),
+                                point.listCommandAddresses().contains(point.synchronizeAddress())))
                         .toList());
     }
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StreamRecord.GapCause;
 import io.interlock.gateway.driver.CommandResponse;
 import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.gateway.driver.StationListener;
@@ -60,6 +61,7 @@ final class DataTransfer {
     private long lastReplyActivityNs;
     private boolean hasRelayedInterrogation;
     private boolean hasSurplusResponse;
+    private boolean areRequestsEnabled = true;
     private long relayedSendTimeNs;
     private @Nullable Long latestAnsweredSendTimeNs;
 
@@ -116,6 +118,13 @@ final class DataTransfer {
         }
     }
 
+    void setRequestsEnabled(boolean isEnabled, long nowNs) {
+        if (isEnabled && !areRequestsEnabled) {
+            pollQueue.forEach(poller -> poller.restartDiagnosis(nowNs));
+        }
+        areRequestsEnabled = isEnabled;
+    }
+
     boolean hasStation(String stationId) {
         return stationsById.containsKey(stationId);
     }
@@ -146,18 +155,24 @@ final class DataTransfer {
         }
     }
 
-    void requestEarlyPolls(String stationId, long nowNs) {
-        PolledStation station = stationsById.get(stationId);
-        if (station != null) {
-            station.getPollers().forEach(poller -> poller.scheduleEarlyPoll(nowNs));
-        }
-    }
-
     /** Makes {@code request} of another master replace the next poll or, if it covers other points, wait for the current one. */
     void acceptRelayedInterrogation(Asdu request) {
         Poller poller = pollersByCommonAddress.get(request.commonAddress());
         relayedInterrogation = null;
         waitingInterrogation = poller != null && poller.tryReplaceNextPoll(request) ? null : request;
+    }
+
+    /** Sends another master's deactivation of an interrogation, or returns false if that could disturb a poll. */
+    boolean tryRelayDeactivation(Asdu request, long nowNs) {
+        Collection<Poller> pollers = pollersByCommonAddress.values();
+        if (pollers.isEmpty()
+                || waitingInterrogation != null
+                || !pollers.stream().allMatch(Poller::allowsDeactivation)) {
+            return false;
+        }
+        pollers.forEach(poller -> poller.addAmbiguousRequest(request, nowNs));
+        sender.sendAsdu(request);
+        return true;
     }
 
     boolean hasSurplusResponse() {
@@ -202,6 +217,9 @@ final class DataTransfer {
             if (startBarrier.wasLineBusy()) {
                 pollQueue.forEach(poller -> poller.expectOldReply(nowNs));
             }
+        }
+        if (!areRequestsEnabled) {
+            return;
         }
         boolean isSelectOutstanding = listener.getCommandListener().isSelectOutstanding();
         if (!isSelectOutstanding) {
@@ -268,7 +286,9 @@ final class DataTransfer {
 
     /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
     private boolean acceptInterrogationResponse(Asdu response, long nowNs) {
-        boolean isLast = response.isRejection() || response.cause() == Cause.ACTIVATION_TERMINATION;
+        boolean isLast = response.cause() == Cause.DEACTIVATION_CONFIRMATION
+                ? !response.isRejection()
+                : response.isRejection() || response.cause() == Cause.ACTIVATION_TERMINATION;
         // Nothing marks the last common address that answers a broadcast. A first poll must wait for all of them.
         boolean endsBroadcast =
                 relayedInterrogation != null && relayedInterrogation.isBroadcast() && !pollersByCommonAddress.isEmpty();
@@ -286,7 +306,7 @@ final class DataTransfer {
         if (isLast) {
             openInterrogationCounts.computeIfPresent(
                     new InterrogationKey(response), (key, count) -> count > 1 ? count - 1 : null);
-        } else {
+        } else if (response.cause() != Cause.DEACTIVATION_CONFIRMATION) {
             openInterrogationCounts.putIfAbsent(new InterrogationKey(response), 1);
         }
         // Some stations mirror the broadcast address once, instead of responding with each of their own.
@@ -306,7 +326,7 @@ final class DataTransfer {
             // Earlier replies may have counted for later polls, and readings outlast their connection by up to 2 s.
             hasSurplusResponse = true;
             listStations(response.commonAddress())
-                    .forEach(station -> station.reportEventLoss(StationListener.LossCause.UNMATCHED_REPLY));
+                    .forEach(station -> station.reportEventLoss(GapCause.UNMATCHED_REPLY));
             throw exception;
         }
     }
@@ -351,8 +371,7 @@ final class DataTransfer {
             case C_RD_NA_1 -> poller != null && poller.acceptReadResponse(asdu, nowNs);
             case C_CS_NA_1 -> clockSetters.values().stream().anyMatch(setter -> setter.acceptResponse(asdu));
             case M_EI_NA_1 -> {
-                listStations(asdu.commonAddress())
-                        .forEach(station -> station.reportEventLoss(StationListener.LossCause.RESTART));
+                listStations(asdu.commonAddress()).forEach(station -> station.reportEventLoss(GapCause.RESTART));
                 yield false;
             }
             default -> {
@@ -421,7 +440,7 @@ final class DataTransfer {
     private void applyOverflowSignals(Asdu asdu) {
         for (OverflowSignal signal : overflowSignals) {
             if (signal.isRaisedBy(asdu)) {
-                signal.station().reportEventLoss(StationListener.LossCause.OVERFLOW);
+                signal.station().reportEventLoss(GapCause.OVERFLOW);
             }
         }
     }

@@ -10,7 +10,6 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
-import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.gateway.driver.StationConnection;
 import io.interlock.gateway.stream.ClusterView;
@@ -28,6 +27,7 @@ import io.interlock.transport.EventLoop;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +54,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private ClusterView cluster;
 
     private @Nullable Long startRequestTimeNs;
-    private long interpreterFrameLimit;
-    private long listenerFrameLimit = Long.MAX_VALUE;
+    private boolean isListening;
+    private @Nullable Runnable linkTestEnd;
 
     Iec104Connection(
             DriverContext context,
@@ -106,6 +106,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
             transfer.sendDueRequests(nowNs);
             if (startBarrier.isOverdue(nowNs)) {
                 setProblem("the TESTFR after STARTDT is not confirmed; check the network");
+            } else if (isListening) {
+                setProblem(null);
             } else if (startBarrier.isPassed()) {
                 transfer.checkPolls(nowNs);
             }
@@ -118,17 +120,25 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     protected void handleFrame(byte[] payload, long nowNs) {
         boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, nowNs);
+        if (linkTestEnd != null && !link.isTestOutstanding()) {
+            linkTestEnd.run();
+            linkTestEnd = null;
+        }
         if (asduBytes != null) {
             if (!startBarrier.isPassed()) {
                 scheduleTimer(startBarrier.recordAsdu(nowNs));
             }
             boolean isOwnResponse = acceptAsdu(asduBytes, nowNs);
-            listener.onAsdu(asduBytes, isOwnResponse);
+            if (!isListening) {
+                listener.onAsdu(asduBytes, isOwnResponse);
+            }
             interpreter.onFrameEnd(nowNs);
         } else if (!wasStarted && link.isStarted()) {
             scheduleTimer(startBarrier.startWaiting(nowNs));
             startStations(nowNs);
-            listener.onStart();
+            if (!isListening) {
+                listener.onStart();
+            }
         }
         transfer.sendDueRequests(loop.getMonotonicTimeNs());
     }
@@ -157,16 +167,6 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    public void requestWatermark(String station) {
-        loop.execute(() -> runIfOpen(() -> transfer.requestEarlyPolls(station, loop.getMonotonicTimeNs())));
-    }
-
-    @Override
-    public void removeStation(String station) {
-        loop.execute(() -> runIfOpen(() -> transfer.removeStation(station)));
-    }
-
-    @Override
     public boolean isAwaitingCatalog() {
         return !cluster.hasCatalog();
     }
@@ -183,9 +183,40 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void startTransfer() {
+        boolean wasListening = isListening;
+        isListening = false;
+        transfer.setRequestsEnabled(true, loop.getMonotonicTimeNs());
+        sendStartRequest();
+        if (wasListening && link.isStarted()) {
+            runIfOpen(() -> {
+                outstation.listStationIds().forEach(transfer::removeStation);
+                startStations(loop.getMonotonicTimeNs());
+                listener.onStart();
+                sendDueRequests();
+            });
+        }
+    }
+
+    @Override
+    public void startListening() {
         if (startRequestTimeNs == null) {
-            startRequestTimeNs = loop.getMonotonicTimeNs();
-            link.startTransfer(startRequestTimeNs);
+            isListening = true;
+            transfer.setRequestsEnabled(false, loop.getMonotonicTimeNs());
+            sendStartRequest();
+        }
+    }
+
+    @Override
+    public boolean isListening() {
+        return isListening;
+    }
+
+    @Override
+    public void testLink(LongConsumer roundTripListener) {
+        if (!link.isTestOutstanding()) {
+            long sendTimeNs = loop.getMonotonicTimeNs();
+            linkTestEnd = () -> roundTripListener.accept(loop.getMonotonicTimeNs() - sendTimeNs);
+            link.sendTestFrame(sendTimeNs);
         }
     }
 
@@ -205,25 +236,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    public long getReceivedCount() {
-        return link.getReceivedCount();
-    }
-
-    @Override
-    public void limitAcknowledgement(long frameCount) {
-        listenerFrameLimit = frameCount;
-        link.limitAcknowledgement(Math.min(interpreterFrameLimit, listenerFrameLimit));
-    }
-
-    @Override
     public void acknowledgeThrough(long frameCount) {
-        interpreterFrameLimit = frameCount;
-        link.limitAcknowledgement(Math.min(interpreterFrameLimit, listenerFrameLimit));
-    }
-
-    @Override
-    public long getAcknowledgedCount() {
-        return link.getAcknowledgedReceiveCount();
+        link.limitAcknowledgement(frameCount);
     }
 
     @Override
@@ -264,6 +278,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public boolean tryRelayDeactivation(byte[] asdu) {
+        return transfer.tryRelayDeactivation(requireNonNull(AsduCodec.decodeAsdu(asdu)), loop.getMonotonicTimeNs());
+    }
+
+    @Override
     public boolean hasWaitingInterrogation() {
         return transfer.hasWaitingInterrogation();
     }
@@ -294,10 +313,10 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    public ObjectListener.@Nullable EventTime decodeTimeTag(long timeTag, ZoneId zone) {
+    public @Nullable Long decodeTimeTag(long timeTag, ZoneId zone) {
         Instant now = driver.wallClock().instant();
         return TimeTag.computeInterval(timeTag, TimeTag.encodeInstant(now, zone))
-                .map(age -> new ObjectListener.EventTime(now.toEpochMilli() - age.toMillis(), age.toMillis()))
+                .map(age -> now.toEpochMilli() - age.toMillis())
                 .orElse(null);
     }
 
@@ -341,10 +360,18 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                                 station.getId(),
                                 pointIndex,
                                 contactIndex,
-                                ValueDecoder.decodeValue(point, asdu.type(), object));
+                                ValueDecoder.decodeValue(point, asdu.type(), object),
+                                PolledObject.decodeDetails(asdu, object, station.settings(), this));
                     }
                 }
             }
+        }
+    }
+
+    private void sendStartRequest() {
+        if (startRequestTimeNs == null) {
+            startRequestTimeNs = loop.getMonotonicTimeNs();
+            link.startTransfer(startRequestTimeNs);
         }
     }
 
@@ -352,8 +379,6 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         for (ConfiguredStation station : outstation.stations()) {
             if (cluster.stations().containsKey(station.getId())) {
                 startStation(station, nowNs);
-            } else if (cluster.hasCatalog()) {
-                interpreter.onIgnoredStation(station.getId());
             }
         }
     }
@@ -391,7 +416,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                     throw new InvalidInputException(
                             "a model update added station '" + station + "' during an interrogation of the SCADA");
                 }
-                interpreter.onIgnoredStation(station);
+
                 startStation(configured, nowNs);
             }
         }
@@ -399,9 +424,9 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     private String describeStartSettings() {
         Iec104Station settings = outstation.getSettings();
-        return (settings.usesSingleActiveConnection()
-                        ? "; another master may be active"
-                        : "; if it allows only one active connection, set singleActiveConnection")
+        return (settings.getProfile().hasListeningStandby()
+                        ? "; if it allows only one active connection, set singleActiveConnection"
+                        : "; another master may be active")
                 + (settings.plaintext() && !link.isStarted() ? "; if it requires TLS, remove plaintext" : "");
     }
 

@@ -126,9 +126,12 @@ public record Iec104Station(
     }
 
     public StationProfile getProfile() {
+        boolean hasListeningStandby = eventQueue == EventQueue.PER_CONNECTION && !usesSingleActiveConnection();
         return new StationProfile(
                 requireNonNullElse(eventQueue, usesSingleActiveConnection() ? EventQueue.EXCLUSIVE : EventQueue.SHARED),
-                requireNonNullElse(maxCacheAgeMs, StationProfile.DEFAULT_MAX_CACHE_AGE_MS));
+                requireNonNullElse(maxCacheAgeMs, StationProfile.DEFAULT_MAX_CACHE_AGE_MS),
+                hasListeningStandby,
+                hasListeningStandby || eventQueue == EventQueue.EXCLUSIVE);
     }
 
     public boolean isShadow() {
@@ -177,11 +180,11 @@ public record Iec104Station(
                 << InformationObject.COMMAND_QUALIFIER_SHIFT;
     }
 
-    int getInterrogationQualifier() {
+    public int getInterrogationQualifier() {
         return Asdu.GENERAL_INTERROGATION + requireNonNullElse(interrogationGroup, 0);
     }
 
-    boolean expectsInterrogationTermination() {
+    public boolean expectsInterrogationTermination() {
         return requireNonNullElse(interrogationTermination, true);
     }
 

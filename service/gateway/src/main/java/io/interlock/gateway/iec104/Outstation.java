@@ -69,7 +69,7 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
     }
 
     /** A command frame is sent by its deadline, so it must not be retransmitted for longer than {@code maxCommandDelayMs}. */
-    DialOptions createDialOptions() {
+    public DialOptions createDialOptions() {
         Iec104Station settings = getSettings();
         int maxCommandDelayMs = stations.stream()
                 .mapToInt(station -> station.settings().getMaxCommandDelayMs())
@@ -102,7 +102,11 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         pair.requireEqual("certificate", settings -> Optional.ofNullable(settings.certificate()));
         pair.requireEqual("link", settings -> requireNonNullElse(settings.link(), defaultLink));
         pair.requireEqual("singleActiveConnection", Iec104Station::usesSingleActiveConnection);
-        pair.requireEqual("eventQueue", settings -> settings.getProfile().eventQueue());
+        pair.requireEqual(
+                "eventQueue",
+                settings -> List.of(
+                        settings.getProfile().eventQueue(),
+                        settings.getProfile().allowsHandover()));
         pair.requireEqual("maxCacheAgeMs", settings -> settings.getProfile().maxCacheAgeMs());
     }
 

@@ -2,7 +2,9 @@ package io.interlock.gateway.iec104;
 
 import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.stream.RawValue;
+import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,8 @@ final class PolledObject {
     /** The name of the type in which the object last arrived, if that is not the listed one. */
     private @Nullable String unexpectedType;
 
-    /** After data of an unsupported type, the earliest poll whose reply cannot come from an older cache. */
-    private @Nullable Long earliestValidPollNs;
+    /** After data of an unsupported type, the earliest poll that ends the problem. */
+    private @Nullable Long problemEndNs;
 
     PolledObject(PointAddress point, int address, Iec104Station settings, ObjectListener listener) {
         this.point = point;
@@ -45,7 +47,7 @@ final class PolledObject {
 
     int decodeValue(AsduType type, InformationObject object) {
         boolean isExpected = point.type().isReportedAs(type);
-        if (!isExpected || earliestValidPollNs == null) {
+        if (!isExpected || problemEndNs == null) {
             unexpectedType = isExpected ? null : type.name();
         }
         return isExpected ? ValueDecoder.decodeValue(point, type, object) : badQuality;
@@ -63,27 +65,36 @@ final class PolledObject {
         }
         isAwaitingReply = false;
         isMissing = false;
-        if (earliestValidPollNs != null && sendTimeNs - earliestValidPollNs >= 0) {
-            earliestValidPollNs = null;
+        if (problemEndNs != null && sendTimeNs - problemEndNs >= 0) {
+            problemEndNs = null;
         }
-        return listener.onPollValue(earliestValidPollNs == null ? value : badQuality, sendTimeNs, nowNs);
+        return listener.onPollValue(value, sendTimeNs, nowNs);
     }
 
-    boolean acceptEvent(int value, @Nullable Long timeTag, RequestSender clock, long nowNs) {
-        ObjectListener.EventTime time =
-                timeTag != null && point.type().isSwitch() ? clock.decodeTimeTag(timeTag, settings.getZone()) : null;
-        return listener.onEvent(value, time, nowNs);
+    boolean acceptEvent(int value, Asdu asdu, InformationObject object, RequestSender clock, long nowNs) {
+        return listener.onEvent(
+                value,
+                listener.needsEventDetails(nowNs)
+                        ? decodeDetails(asdu, object, settings, clock)
+                        : ObjectListener.EventDetails.NONE,
+                nowNs);
+    }
+
+    static ObjectListener.EventDetails decodeDetails(
+            Asdu asdu, InformationObject object, Iec104Station settings, RequestSender clock) {
+        return new ObjectListener.EventDetails(
+                asdu.type().hasTimeTag() ? clock.decodeTimeTag(object.timeTag(), settings.getZone()) : null,
+                asdu.cause() == Cause.REMOTE_COMMAND);
     }
 
     boolean acceptUndatedValue(int value) {
         return listener.onUndatedValue(value);
     }
 
-    /** The data may show a change, which the replies from a cache lack. */
     boolean acceptUnsupportedType(int typeId, long nowNs) {
         unexpectedType = "the unsupported type " + typeId;
-        earliestValidPollNs = nowNs + settings.getProfile().getMaxCacheAgeNs();
-        return acceptUndatedValue(badQuality);
+        problemEndNs = nowNs + settings.getProfile().getMaxCacheAgeNs();
+        return listener.onUndecodableValue(nowNs);
     }
 
     void finishPoll() {
@@ -100,7 +111,7 @@ final class PolledObject {
             return null;
         }
         return "point '" + point.point() + "' at address " + address
-                + (isMissing && earliestValidPollNs == null
+                + (isMissing && problemEndNs == null
                         ? " is missing from the reply to the poll; check its address and interrogationGroup, or set readMissingPoints"
                         : " arrived as " + unexpectedType + ", but has type "
                                 + point.type().getName() + " in the point list");

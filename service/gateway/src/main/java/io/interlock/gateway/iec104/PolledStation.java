@@ -1,5 +1,6 @@
 package io.interlock.gateway.iec104;
 
+import io.interlock.core.api.telemetry.StreamRecord.GapCause;
 import io.interlock.gateway.driver.StationListener;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ final class PolledStation {
         }
     }
 
-    void reportEventLoss(StationListener.LossCause cause) {
+    void reportEventLoss(GapCause cause) {
         pollers.forEach(Poller::discardReply);
         listener.onEventLoss(cause);
     }

@@ -133,10 +133,6 @@ final class Poller {
         return false;
     }
 
-    void scheduleEarlyPoll(long nowNs) {
-        schedule.scheduleEarlyPoll(nowNs);
-    }
-
     /** Returns true if the outstanding poll has had no response for more than {@code durationNs}. */
     boolean isUnansweredFor(long durationNs, long nowNs) {
         return phase == Phase.REQUESTED && earlyValues.isEmpty() && nowNs - getSendTimeNs() > durationNs;
@@ -167,6 +163,11 @@ final class Poller {
         }
     }
 
+    /** Returns true if another master's deactivation can neither abort a poll of the gateway nor cause a reply that counts for one. */
+    boolean allowsDeactivation() {
+        return originators != null && waitingRelayedRequest == null && (phase == Phase.IDLE || isRelaying());
+    }
+
     /** Records that the next reply may answer a poll of the previous connection. */
     void expectOldReply(long nowNs) {
         if (originators == null) {
@@ -189,6 +190,11 @@ final class Poller {
 
     boolean isOverdue(long nowNs) {
         return phase != Phase.IDLE && phase != Phase.READING && nowNs - timeoutStartNs > TIMEOUT_NS;
+    }
+
+    /** Call it when polls start on a connection that has only listened. */
+    void restartDiagnosis(long nowNs) {
+        lastCompletionNs = nowNs;
     }
 
     void restartTimeout(long nowNs) {
@@ -249,6 +255,15 @@ final class Poller {
     boolean acceptInterrogationResponse(Asdu response, long nowNs) {
         int responseQualifier = response.objects().getFirst().value();
         boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
+        if (response.cause() == Cause.DEACTIVATION_CONFIRMATION
+                && !response.isRejection()
+                && isRelaying()
+                && originators != null
+                && originators.matchesResponse(response)) {
+            // No termination need follow.
+            discardReply();
+            endReply(nowNs);
+        }
         if (responseQualifier != qualifier || response.cause() == Cause.DEACTIVATION_CONFIRMATION) {
             return isTermination && isOwnReplyCause(responseQualifier);
         }
@@ -340,7 +355,7 @@ final class Poller {
             if (isReadReply || (cause == qualifier && phase == Phase.CONFIRMED)) {
                 applyReply(object, value, nowNs);
             } else if (isEvent
-                    ? object.acceptEvent(value, asdu.type().hasTimeTag() ? received.timeTag() : null, sender, nowNs)
+                    ? object.acceptEvent(value, asdu, received, sender, nowNs)
                     : object.acceptUndatedValue(value)) {
                 schedule.requestEarlyPoll();
             }

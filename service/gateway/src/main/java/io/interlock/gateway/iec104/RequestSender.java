@@ -1,6 +1,5 @@
 package io.interlock.gateway.iec104;
 
-import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.iec104.asdu.Asdu;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,8 @@ interface RequestSender {
     long createTimeTag(ZoneId zone);
 
     /** Returns null if {@code timeTag}, which is in {@code zone}, is invalid. */
-    ObjectListener.@Nullable EventTime decodeTimeTag(long timeTag, ZoneId zone);
+    @Nullable
+    Long decodeTimeTag(long timeTag, ZoneId zone);
 
     /** Has the connection send its due requests after {@code delayNs}, in addition to its periodic timer. */
     void scheduleTimer(long delayNs);

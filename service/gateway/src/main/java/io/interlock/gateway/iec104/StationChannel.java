@@ -13,12 +13,6 @@ public interface StationChannel {
     /** Returns the number of sent ASDUs that occupy the window k. */
     int getUnacknowledgedCount();
 
-    /** Returns the number of ASDUs that the outstation has sent on this connection. */
-    long getReceivedCount();
-
-    /** Acknowledges at most the first {@code frameCount} ASDUs, unless t2 forces more. */
-    void limitAcknowledgement(long frameCount);
-
     void relayAsdu(byte[] asdu);
 
     /**
@@ -26,6 +20,12 @@ public interface StationChannel {
      * replaces the next poll, a broadcast that of every common address. At most one waits for each common address; a later one replaces it.
      */
     void relayInterrogation(byte[] asdu);
+
+    /**
+     * Sends another master's deactivation of an interrogation. It returns false instead during a poll of the gateway, and unless the
+     * outstation mirrors originator addresses: it may answer as for an activation, and that reply would count for a later poll.
+     */
+    boolean tryRelayDeactivation(byte[] asdu);
 
     /** Returns true if an interrogation of another master still waits for a poll to end. */
     boolean hasWaitingInterrogation();

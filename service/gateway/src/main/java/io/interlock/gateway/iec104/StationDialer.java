@@ -1,5 +1,7 @@
 package io.interlock.gateway.iec104;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.iec104.link.LinkLayer;
@@ -75,8 +77,10 @@ final class StationDialer implements Cancellable {
             scheduleAttempt();
             return;
         }
-        if (!listener.tryStartDialing()) {
-            setProblem("this gateway dials only to take over, so that it does not evict the active connection");
+        String obstacle = interpreter.findDialObstacle();
+        if (obstacle != null || !listener.tryStartDialing()) {
+            setProblem(requireNonNullElse(
+                    obstacle, "this gateway dials only to take over, so that it does not evict the active connection"));
             loop.schedule(SUSPENSION_CHECK_INTERVAL_NS, this::startAttempt);
             return;
         }

@@ -11,11 +11,11 @@ import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.station.StationProtocol;
 
 /** Converts the information object of a switch or sensor to a {@link RawValue}. */
-final class ValueDecoder {
+public final class ValueDecoder {
 
     private ValueDecoder() {}
 
-    static int decodeValue(PointAddress point, AsduType type, InformationObject object) {
+    public static int decodeValue(PointAddress point, AsduType type, InformationObject object) {
         if (!object.hasGoodQuality(type)) {
             return RawValue.getBadQuality(point.type().isSensor());
         }

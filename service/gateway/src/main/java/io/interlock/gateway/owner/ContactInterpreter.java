@@ -1,9 +1,11 @@
 package io.interlock.gateway.owner;
 
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.gateway.command.ReportCounts;
 import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.stream.RawValue;
+import io.interlock.protocol.station.SwitchState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ final class ContactInterpreter implements ObjectListener {
     private final Owner owner;
     private final boolean isSensor;
     private final long maxCacheAgeNs;
+    private final long fenceNs;
     private final int badQuality;
     private final ReportCounts reports = new ReportCounts();
     private int rawValue;
@@ -26,6 +29,14 @@ final class ContactInterpreter implements ObjectListener {
     private @Nullable Integer retainedValue;
     private long retainedSinceNs;
 
+    private boolean hasReceivedEvent;
+
+    /** Before the fence, the station can repeat an event of the previous owner behind a later one. */
+    private long latestTimeTagMs = Long.MIN_VALUE;
+
+    /** After data that could not be decoded, the earliest poll whose reply cannot come from an older cache. */
+    private @Nullable Long earliestValidPollNs;
+
     /** True if the station had no queued event at a poll that followed the retained event. */
     private boolean wasQueueEmpty;
 
@@ -34,6 +45,9 @@ final class ContactInterpreter implements ObjectListener {
 
     private long contradictedSinceNs;
 
+    /** True if the event that {@link #contradictedValue} contradicts shows travel. */
+    private boolean isEventInTravel;
+
     /** The point to which the contact belongs. */
     interface Owner {
         PointValue classifyValue(int rawValue);
@@ -41,12 +55,16 @@ final class ContactInterpreter implements ObjectListener {
         void onValueChange();
 
         /** Follows {@link #onValueChange}. */
-        void onEvent(@Nullable EventTime time, long nowNs);
+        void onEvent(EventDetails details, long nowNs);
+
+        /** The event is older than the latest one, and so only history. */
+        void onRepeatedEvent(ContactInterpreter contact, int rawValue, EventDetails details, long nowNs);
 
         void onContradictionChange(ContactInterpreter contact, @Nullable PointValue value);
     }
 
-    ContactInterpreter(Owner owner, boolean isSensor, long maxCacheAgeNs) {
+    ContactInterpreter(Owner owner, boolean isSensor, long maxCacheAgeNs, long fenceNs) {
+        this.fenceNs = fenceNs;
         this.owner = owner;
         this.isSensor = isSensor;
         this.maxCacheAgeNs = maxCacheAgeNs;
@@ -75,9 +93,28 @@ final class ContactInterpreter implements ObjectListener {
         return contradictedValue == null ? 0 : nowNs - contradictedSinceNs;
     }
 
-    void inheritContradiction(@Nullable PointValue value, long nowNs) {
-        contradictedValue = value;
-        contradictedSinceNs = nowNs;
+    boolean isEventInTravel() {
+        return isEventInTravel;
+    }
+
+    /** Takes what the replicas have stored, unless this connection has had an event, whose result it then reports. */
+    void inheritContradiction(StreamRecord.@Nullable Contradiction contradiction, long nowNs) {
+        PointValue value = contradiction == null ? null : contradiction.value();
+        if (!hasReceivedEvent && retainedValue == null && value != contradictedValue) {
+            contradictedValue = value;
+            isEventInTravel = contradiction != null && contradiction.isEventInTravel();
+            contradictedSinceNs = nowNs;
+        }
+        if (value != contradictedValue) {
+            owner.onContradictionChange(this, contradictedValue);
+        } else if (owner.classifyValue(rawValue) == value) {
+            setValue(withholdContradictedValue(rawValue));
+        }
+    }
+
+    /** Returns true while only this connection knows that replies must not be believed. */
+    boolean distrustsReplies() {
+        return earliestValidPollNs != null;
     }
 
     @Nullable
@@ -86,9 +123,18 @@ final class ContactInterpreter implements ObjectListener {
     }
 
     void retainEvent(int value, long nowNs) {
+
         retainedValue = value;
         retainedSinceNs = nowNs;
         wasQueueEmpty = false;
+    }
+
+    /** Call it for an event with {@code value} that follows the contradiction, if there is one. */
+    void endContradiction(int value, long nowNs) {
+        hasReceivedEvent = true;
+        if (owner.classifyValue(value) == contradictedValue) {
+            setContradiction(null, nowNs);
+        }
     }
 
     /** Makes the next reply count, after an overflow or a cleared alarm. */
@@ -100,7 +146,7 @@ final class ContactInterpreter implements ObjectListener {
     /** Call it at a gap, whose quarantine replaces the retained event. */
     void resetValue() {
         retainedValue = null;
-        reports.recordValue(badQuality);
+
         setValue(badQuality);
     }
 
@@ -115,10 +161,15 @@ final class ContactInterpreter implements ObjectListener {
     }
 
     @Override
-    public boolean onPollValue(int replyValue, long sendTimeNs, long nowNs) {
-        reports.recordValue(replyValue);
+    public boolean onPollValue(int polledValue, long sendTimeNs, long nowNs) {
+        if (earliestValidPollNs != null && sendTimeNs - earliestValidPollNs >= 0) {
+            earliestValidPollNs = null;
+        }
+        int replyValue = earliestValidPollNs == null ? polledValue : badQuality;
+
         isMissing = false;
         wasQueueEmpty = false;
+
         int merged = dataSincePoll == null ? replyValue : mergeValues(dataSincePoll, replyValue);
         boolean isOvertaken = merged != replyValue;
         if (replyValue == badQuality) {
@@ -130,7 +181,7 @@ final class ContactInterpreter implements ObjectListener {
                 setContradiction(owner.classifyValue(replyValue), nowNs);
             }
         } else if (owner.classifyValue(replyValue) == contradictedValue) {
-            merged = RawValue.mergeConflictingValues(isSensor, merged, merged);
+            merged = withholdContradictedValue(merged);
         } else if (!isOvertaken) {
             setContradiction(null, nowNs);
             discardEventIfConfirmed(replyValue, sendTimeNs);
@@ -146,16 +197,21 @@ final class ContactInterpreter implements ObjectListener {
     }
 
     @Override
-    public boolean onEvent(int eventValue, @Nullable EventTime time, long nowNs) {
-        reports.recordEvent();
+    public boolean onEvent(int eventValue, EventDetails details, long nowNs) {
+        Long timeTagMs = details.timeTagMs();
+        if (timeTagMs != null && nowNs - fenceNs < 0) {
+            if (timeTagMs < latestTimeTagMs) {
+                owner.onRepeatedEvent(this, eventValue, details, nowNs);
+                return false;
+            }
+            latestTimeTagMs = timeTagMs;
+        }
         if (retainedValue == null || !isEquivalent(retainedValue, eventValue)) {
             retainEvent(eventValue, nowNs);
         }
-        if (owner.classifyValue(eventValue) == contradictedValue) {
-            setContradiction(null, nowNs);
-        }
+        endContradiction(eventValue, nowNs);
         boolean needsPoll = onUndatedValue(eventValue);
-        owner.onEvent(time, nowNs);
+        owner.onEvent(details, nowNs);
         return needsPoll;
     }
 
@@ -170,6 +226,22 @@ final class ContactInterpreter implements ObjectListener {
         return !isMissing && contradictedValue == null;
     }
 
+    @Override
+    public boolean onUndecodableValue(long nowNs) {
+        earliestValidPollNs = nowNs + maxCacheAgeNs;
+        return onUndatedValue(badQuality);
+    }
+
+    @Override
+    public boolean needsEventDetails(long nowNs) {
+        return !isSensor || nowNs - fenceNs < 0;
+    }
+
+    private int withholdContradictedValue(int value) {
+        return RawValue.mergeConflictingValues(
+                isSensor, value, isEventInTravel ? SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE : value);
+    }
+
     private void discardEventIfConfirmed(int replyValue, long sendTimeNs) {
         if (retainedValue != null
                 && isEquivalent(retainedValue, replyValue)
@@ -179,8 +251,11 @@ final class ContactInterpreter implements ObjectListener {
     }
 
     private void setContradiction(@Nullable PointValue value, long nowNs) {
-        if (value != contradictedValue) {
-            contradictedSinceNs = nowNs;
+        boolean isInTravel =
+                value != null && retainedValue != null && owner.classifyValue(retainedValue) == PointValue.INTERMEDIATE;
+        if (value != contradictedValue || isInTravel != isEventInTravel) {
+            contradictedSinceNs = value == contradictedValue ? contradictedSinceNs : nowNs;
+            isEventInTravel = isInTravel;
             contradictedValue = value;
             owner.onContradictionChange(this, value);
         }

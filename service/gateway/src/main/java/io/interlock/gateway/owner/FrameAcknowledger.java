@@ -7,6 +7,7 @@ import io.interlock.gateway.driver.StationConnection;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Acknowledges the frames of one connection once their records are committed. If the outstation would otherwise wait, a synced
@@ -19,6 +20,8 @@ final class FrameAcknowledger {
     private final StationConnection connection;
     private final StreamWriter writer;
     private final long timeoutNs;
+    private final int withheldFrameCount;
+    private final BooleanSupplier leaseCheck;
     private final EventLoop loop;
 
     /** The arrival times of the frames that may not be acknowledged yet. */
@@ -33,7 +36,15 @@ final class FrameAcknowledger {
     /** The first {@code frameCount} frames have no record after the first {@code recordCount}. */
     private record Checkpoint(long frameCount, long recordCount) {}
 
-    FrameAcknowledger(StationConnection connection, StreamWriter writer, long timeoutNs, EventLoop loop) {
+    FrameAcknowledger(
+            StationConnection connection,
+            StreamWriter writer,
+            long timeoutNs,
+            int withheldFrameCount,
+            BooleanSupplier leaseCheck,
+            EventLoop loop) {
+        this.withheldFrameCount = withheldFrameCount;
+        this.leaseCheck = leaseCheck;
         this.connection = connection;
         this.writer = writer;
         this.timeoutNs = timeoutNs;
@@ -51,7 +62,7 @@ final class FrameAcknowledger {
 
     /** Call it when the frames so far can cause no further record. */
     void markRecordsComplete() {
-        long frameCount = releasedFrameCount + arrivalTimesNs.size();
+        long frameCount = releasedFrameCount + arrivalTimesNs.size() - withheldFrameCount;
         if (frameCount > completeFrameCount) {
             completeFrameCount = frameCount;
             checkpoints.add(new Checkpoint(frameCount, recordCount));
@@ -61,14 +72,15 @@ final class FrameAcknowledger {
     /** Throws {@link InvalidInputException}, which closes the connection, if a frame's timeout is near. */
     void acknowledgeFrames() {
         long nowNs = loop.getMonotonicTimeNs();
+        if (!leaseCheck.getAsBoolean()) {
+            checkTimeout(nowNs, "this gateway's lease has expired, and eventQueue is 'shared'");
+            return;
+        }
         releaseFrames(writer.getCommittedCount());
         if (connection.isAcknowledgementDue() || getWaitNs(nowNs) >= timeoutNs / 2) {
             releaseFrames(writer.getDurableCount());
         }
-        if (getWaitNs(nowNs) >= timeoutNs - TIMEOUT_MARGIN_NS) {
-            throw new InvalidInputException(
-                    "an event is neither committed nor on this gateway's disk, so it cannot be acknowledged");
-        }
+        checkTimeout(nowNs, "an event is neither committed nor on this gateway's disk, so it cannot be acknowledged");
         if (connection.isAcknowledgementDue() && !checkpoints.isEmpty() && !isAwaitingWriter) {
             isAwaitingWriter = true;
             writer.runWhenDurable(
@@ -77,6 +89,12 @@ final class FrameAcknowledger {
                         isAwaitingWriter = false;
                         acknowledgeFrames();
                     }));
+        }
+    }
+
+    private void checkTimeout(long nowNs, String reason) {
+        if (getWaitNs(nowNs) >= timeoutNs - TIMEOUT_MARGIN_NS) {
+            throw new InvalidInputException(reason);
         }
     }
 

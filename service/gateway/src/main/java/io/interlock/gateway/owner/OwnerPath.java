@@ -1,23 +1,27 @@
 package io.interlock.gateway.owner;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.telemetry.StreamBatch;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replication.storage.Storage;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,14 +31,23 @@ import org.jspecify.annotations.Nullable;
 public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
     private static final long INTERVAL_NS = MILLISECONDS.toNanos(5);
 
+    /** The leader answers each request for a successor, if there is one. */
+    private static final long SUCCESSOR_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+
     private final String gatewayId;
     private final LeaderChannel leader;
     private final EventLoop loop;
     private final StreamWriter writer;
     private final StreamUploader uploader;
+    private final RecordSyncer syncer;
     private final Cancellable timer;
     private final Map<String, OwnershipAgent> agentsByStation = new ConcurrentHashMap<>();
     private final Map<String, ReceivedGrant> grantsByStation = new ConcurrentHashMap<>();
+    private final Map<String, OpenCommandTable> openCommandsByStation = new ConcurrentSkipListMap<>();
+    private @Nullable Long listedIncarnation;
+    private @Nullable Long successorDeadlineNs;
+    private volatile boolean isLeaderOutdated;
+    private volatile boolean isRecoveryCommitted;
 
     /**
      * Where the write-ahead log is kept.
@@ -50,21 +63,25 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
     }
 
     /** {@code runId} must be random. */
-    public OwnerPath(String gatewayId, long runId, LeaderChannel leader, Supplier<ClusterView> cluster, Disk disk) {
+    public OwnerPath(
+            String gatewayId,
+            long runId,
+            LeaderChannel leader,
+            Supplier<ClusterView> cluster,
+            GatewayAlarms alarms,
+            InstantSource wallClock,
+            Disk disk) {
         this.gatewayId = gatewayId;
         this.leader = leader;
         loop = leader.getLoop();
-        writer = new StreamWriter(runId);
+        writer = new StreamWriter(runId, this::removeEndedCommand);
         WriteAheadLog log = new WriteAheadLog(disk.storage());
-        List<StreamBatch> recoveredBatches;
-        try {
-            recoveredBatches = log.recoverBatches();
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read the write-ahead log in " + disk.storage(), exception);
-        }
-        RecordSyncer syncer = new RecordSyncer(loop, writer, log, disk.executor());
-        uploader = new StreamUploader(leader, cluster, writer, recoveredBatches, syncer::deleteRecoveredFiles);
+        List<StreamBatch> recoveredBatches = log.recoverBatches();
+        syncer = new RecordSyncer(loop, writer, log, disk.executor(), alarms);
+        uploader =
+                new StreamUploader(leader, cluster, wallClock, writer, recoveredBatches, syncer::deleteRecoveredFiles);
         timer = loop.schedulePeriodically(INTERVAL_NS, () -> {
+            listOpenCommands(cluster.get());
             uploader.uploadIfDue();
             syncer.syncIfDue();
         });
@@ -78,11 +95,13 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
             EventLoop stationLoop) {
         OwnershipAgent agent = new OwnershipAgent(this, stations, timeouts, context, stationLoop);
         stations.forEach(station -> agentsByStation.put(station.station(), agent));
+        stations.forEach(station ->
+                openCommandsByStation.put(station.station(), new OpenCommandTable(station, loop.getMonotonicTimeNs())));
         return agent;
     }
 
     /**
-     * Starts to hand each outstation with an exclusive event queue to a standby gateway. Call it on the uplink's event loop before a
+     * Starts to hand each outstation to a standby gateway, if its event queue allows that. Call it on the uplink's event loop before a
      * planned stop, and again until it returns true or the stop is due. The other outstations then have an ordinary takeover.
      */
     public boolean advanceHandover() {
@@ -94,11 +113,14 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         if (!stations.isEmpty()) {
             leader.sendToLeader(new GatewayToReplica.HandoverRequest(stations));
         }
-        return stations.isEmpty();
+        long nowNs = loop.getMonotonicTimeNs();
+        successorDeadlineNs = requireNonNullElse(successorDeadlineNs, nowNs + SUCCESSOR_TIMEOUT_NS);
+        return stations.isEmpty() || nowNs - successorDeadlineNs > 0;
     }
 
     @Override
     public void onNewLeader() {
+        isLeaderOutdated = !leader.canSend(GatewayToReplica.StreamUpload.class);
         uploader.handleNewLeader();
     }
 
@@ -110,6 +132,7 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
                             applyGrant(new ReceivedGrant(grant, grants.incarnation(), loop.getMonotonicTimeNs())));
         } else if (message instanceof ReplicaToGateway.StreamCommitted committed) {
             uploader.handleCommit(committed.uploadId());
+            isRecoveryCommitted = !uploader.hasRecoveredBatches();
             committed
                     .incompleteStations()
                     .forEach(station -> notifyAgent(station, agent -> agent.requestFullReadings(station)));
@@ -117,19 +140,56 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
                     .replacedStreams()
                     .forEach(mark -> notifyAgent(mark.station(), agent -> agent.closeStream(mark.streamId())));
         } else if (message instanceof ReplicaToGateway.Successor successor) {
+            successorDeadlineNs = loop.getMonotonicTimeNs() + SUCCESSOR_TIMEOUT_NS;
             notifyAgent(successor.station(), agent -> agent.prepareHandover(successor));
+        } else if (message instanceof ReplicaToGateway.LinkTest test) {
+            notifyAgent(
+                    test.station(),
+                    agent -> agent.testLink(() -> loop.execute(
+                            () -> leader.sendToLeader(new GatewayToReplica.LinkTestSuccess(test.station())))));
         } else if (message instanceof ReplicaToGateway.DeliverCommand delivery) {
-            notifyAgent(delivery.command().station(), agent -> agent.deliverCommand(delivery));
+            deliverCommand(delivery);
         }
     }
 
     @Override
     public void cancel() {
         timer.cancel();
+        syncer.close();
+    }
+
+    /** Thread-safe. */
+    void uploadRecords() {
+        loop.execute(uploader::uploadIfDue);
     }
 
     StreamWriter getWriter() {
         return writer;
+    }
+
+    /** Returns true if the latest leader's format level has no grants. Thread-safe. */
+    boolean isLeaderOutdated() {
+        return isLeaderOutdated;
+    }
+
+    /** Thread-safe. */
+    boolean hasOwner(String station) {
+        return grantsByStation.containsKey(station);
+    }
+
+    /** Returns false if a successor may yet continue a handover of an earlier process. Thread-safe. */
+    boolean isHandoverExcluded(String station) {
+        if (!isRecoveryCommitted) {
+            return false;
+        }
+        ReceivedGrant received = grantsByStation.get(station);
+        return received == null || received.grant().handover() == null;
+    }
+
+    /** Call it when the station of {@code grant} has left the model. Thread-safe. */
+    void removeGrant(ReceivedGrant grant) {
+        grantsByStation.computeIfPresent(
+                grant.grant().station(), (station, known) -> grant.isSameGrant(known) ? null : known);
     }
 
     boolean hasLease(long nowNs) {
@@ -143,9 +203,43 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         return received != null && received.grant().gateway().equals(gatewayId) ? received : null;
     }
 
+    private void deliverCommand(ReplicaToGateway.DeliverCommand delivery) {
+        String station = delivery.command().station();
+        OwnershipAgent recipient = agentsByStation.get(station);
+        if (recipient != null && recipient.hasConnectionEpoch(delivery.command().stationEpoch())) {
+            requireNonNull(openCommandsByStation.get(station)).addCommand(delivery, loop.getMonotonicTimeNs());
+            notifyAgent(station, agent -> agent.deliverCommand(delivery));
+        }
+    }
+
+    /** Thread-safe. */
+    private void removeEndedCommand(StreamRecord record) {
+        if (record.content() instanceof StreamRecord.CommandResult result && !result.isPending()) {
+            requireNonNull(openCommandsByStation.get(record.station())).removeCommand(result.permitId());
+        }
+    }
+
+    /** A gateway cannot tell whether an incarnation has begun with a restore. */
+    private void listOpenCommands(ClusterView cluster) {
+        if (cluster.hasCatalog() && !Objects.equals(listedIncarnation, cluster.incarnation())) {
+            listedIncarnation = cluster.incarnation();
+            openCommandsByStation.forEach((station, commands) -> writer.appendRecord(new StreamRecord(
+                    station, 0, commands.listEarlierCommands(cluster.incarnation(), loop.getMonotonicTimeNs()))));
+        }
+    }
+
     private void applyGrant(ReceivedGrant received) {
         String station = received.grant().station();
-        if (agentsByStation.containsKey(station) && !received.isSameGrant(grantsByStation.get(station))) {
+        ReceivedGrant previous = grantsByStation.get(station);
+        if (previous != null && received.isSameGrant(previous)) {
+            grantsByStation.put(
+                    station,
+                    new ReceivedGrant(
+                            previous.grant().withContradictions(received.grant().contradictions()),
+                            previous.incarnation(),
+                            previous.receiveTimeNs()));
+            notifyAgent(station, agent -> agent.applyLateContradictions(received.grant()));
+        } else if (agentsByStation.containsKey(station)) {
             grantsByStation.put(station, received);
             notifyAgent(station, OwnershipAgent::checkOwnership);
         }

@@ -1,13 +1,13 @@
 package io.interlock.gateway.owner;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StreamRecord;
+import io.interlock.core.api.telemetry.StreamRecord.GapCause;
 import io.interlock.core.model.Position;
 import io.interlock.gateway.command.CommandTracker;
 import io.interlock.gateway.command.CommandedStation;
@@ -16,7 +16,6 @@ import io.interlock.gateway.driver.CommandChannel;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.driver.PointLayout;
-import io.interlock.gateway.driver.ProblemReporter;
 import io.interlock.gateway.driver.StationListener;
 import io.interlock.gateway.driver.StationProfile;
 import io.interlock.gateway.stream.ClusterView;
@@ -25,6 +24,7 @@ import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.RawValue;
 import io.interlock.gateway.stream.StationWatermark;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
@@ -50,7 +50,6 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private final CommandTracker commands;
     private final DriverContext context;
     private final EventLoop loop;
-    private final ProblemReporter problems;
     private final long fenceNs;
     private final List<Point> points = new ArrayList<>();
     private final Map<String, Point> pointsById = new HashMap<>();
@@ -75,11 +74,15 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         @Nullable
         ValueListener listener;
 
+        /** That of the last reported event, until a gap or a reading shows another. An event that repeats it is no change. */
+        @Nullable
+        Position eventPosition;
+
         Point(int index, PointLayout.Point definition) {
             this.index = index;
             this.definition = definition;
             contacts = Stream.generate(() -> new ContactInterpreter(
-                            this, definition.isSensor(), layout.profile().getMaxCacheAgeNs()))
+                            this, definition.isSensor(), layout.profile().getMaxCacheAgeNs(), fenceNs))
                     .limit(definition.contactCount())
                     .toList();
         }
@@ -100,33 +103,60 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         public void onValueChange() {
             int value = combineContacts(ContactInterpreter::getRawValue);
             if (watermark.isExcluded(definition.pollGroup())) {
+                // A late reply is no reading, but its position may be the only sign of a movement.
+                reportPosition(
+                        classifyValue(value).findPosition(),
+                        ObjectListener.EventDetails.NONE,
+                        loop.getMonotonicTimeNs());
                 value = RawValue.withholdValue(definition.isSensor(), value);
             }
             boolean isChange = image.setRawValue(index, value);
+            Position position = classifyValue(value).findPosition();
+            if (position != null && position != eventPosition) {
+                eventPosition = null;
+            }
             if (hasReadings && listener != null) {
                 listener.onValue(value);
             }
             if (hasReadings && isChange) {
-                PointValue classified = classifyValue(value);
-                if (classified.findPosition() != null) {
+                if (position != null) {
                     events.releaseEvent(definition.id());
                 }
-                stream.appendRecord(new StreamRecord.ChangedReading(definition.id(), classified));
+                stream.appendRecord(new StreamRecord.ChangedReading(definition.id(), classifyValue(value)));
             }
         }
 
         @Override
-        public void onEvent(ObjectListener.@Nullable EventTime time, long nowNs) {
-            Position position = classifyValue(combineContacts(ContactInterpreter::getLatestRawValue))
-                    .findPosition();
-            if (position != null && image.isInCatalog(index)) {
-                events.reportEvent(definition.id(), position, time, nowNs);
+        public void onEvent(ObjectListener.EventDetails details, long nowNs) {
+            reportPosition(
+                    classifyValue(combineContacts(ContactInterpreter::getLatestRawValue))
+                            .findPosition(),
+                    details,
+                    nowNs);
+        }
+
+        @Override
+        public void onRepeatedEvent(
+                ContactInterpreter contact, int rawValue, ObjectListener.EventDetails details, long nowNs) {
+            reportPosition(
+                    classifyValue(combineContacts(
+                                    other -> other.equals(contact) ? rawValue : other.getLatestRawValue()))
+                            .findPosition(),
+                    details,
+                    nowNs);
+        }
+
+        private void reportPosition(@Nullable Position position, ObjectListener.EventDetails details, long nowNs) {
+            if (position != null && position != eventPosition && image.isInCatalog(index)) {
+                eventPosition = position;
+                events.reportEvent(definition.id(), position, details, nowNs);
             }
         }
 
         @Override
         public void onContradictionChange(ContactInterpreter contact, @Nullable PointValue value) {
-            stream.appendRecord(new StreamRecord.Contradiction(definition.id(), contacts.indexOf(contact), value));
+            stream.appendRecord(new StreamRecord.Contradiction(
+                    definition.id(), contacts.indexOf(contact), value, contact.isEventInTravel()));
         }
     }
 
@@ -136,14 +166,12 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
             CommandTracker commands,
             DriverContext context,
             EventLoop loop,
-            ProblemReporter problems,
             long fenceNs) {
         this.layout = layout;
         this.stream = stream;
         this.commands = commands;
         this.context = context;
         this.loop = loop;
-        this.problems = problems;
         this.fenceNs = fenceNs;
         image = new PointImage(layout.points().stream()
                 .map(point -> new PointImage.Declaration(
@@ -157,23 +185,55 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         exclusionAlarm = new CommonAddressAlarm(layout.station(), context.alarms());
         watermark = createWatermark();
         applyCatalog(context.cluster().get());
+        events.startBacklog(loop.getMonotonicTimeNs());
     }
 
-    /** {@code retainedEvents} is null after a gap. Otherwise they are those of the previous owner, and replace the quarantine. */
+    /**
+     * Call it for each grant of the connection, which may have been started without one.
+     *
+     * @param retainedEvents the latest events of the past {@code coveredNs}, by which the quarantine is shorter
+     */
     void startStream(
+            StreamRecord.Started started,
             List<StreamRecord.Contradiction> contradictions,
-            @Nullable List<StreamRecord.RetainedEvent> retainedEvents) {
-        long nowNs = loop.getMonotonicTimeNs();
-        startQuarantine(retainedEvents == null ? layout.profile().getMaxCacheAgeNs() : 0);
+            List<StreamRecord.RetainedEvent> retainedEvents,
+            long coveredNs) {
+        stream.startStream(started);
+        startQuarantine(GapCause.NEW_CONNECTION, Math.max(0, layout.profile().getMaxCacheAgeNs() - coveredNs));
+
+        inheritContradictions(contradictions);
+        retainEvents(retainedEvents);
+    }
+
+    void retainEvents(List<StreamRecord.RetainedEvent> retainedEvents) {
+        for (StreamRecord.RetainedEvent event : retainedEvents) {
+            findContact(event.point(), event.contactIndex())
+                    .ifPresent(contact -> contact.retainEvent(event.rawValue(), loop.getMonotonicTimeNs()));
+        }
+    }
+
+    /** {@code events} have arrived after the previous owner's last report. */
+    void endContradictions(List<StreamRecord.RetainedEvent> events) {
+        events.forEach(event -> findContact(event.point(), event.contactIndex())
+                .ifPresent(contact -> contact.endContradiction(event.rawValue(), loop.getMonotonicTimeNs())));
+    }
+
+    /** {@code contradictions} are all that the replicas have stored for the station. */
+    void inheritContradictions(List<StreamRecord.Contradiction> contradictions) {
+        Map<ContactInterpreter, StreamRecord.Contradiction> storedByContact = new HashMap<>();
         for (StreamRecord.Contradiction contradiction : contradictions) {
             findContact(contradiction.point(), contradiction.contactIndex())
-                    .ifPresent(contact -> contact.inheritContradiction(contradiction.value(), nowNs));
+                    .ifPresentOrElse(
+                            contact -> storedByContact.put(contact, contradiction),
+                            () -> removeContradiction(contradiction));
         }
-        for (StreamRecord.RetainedEvent event :
-                requireNonNullElse(retainedEvents, List.<StreamRecord.RetainedEvent>of())) {
-            findContact(event.point(), event.contactIndex())
-                    .ifPresent(contact -> contact.retainEvent(event.rawValue(), nowNs));
-        }
+        long nowNs = loop.getMonotonicTimeNs();
+        streamContacts().forEach(contact -> contact.inheritContradiction(storedByContact.get(contact), nowNs));
+    }
+
+    /** The replicas do not know which switches have two contacts. */
+    private void removeContradiction(StreamRecord.Contradiction contradiction) {
+        stream.appendRecord(new StreamRecord.Contradiction(contradiction.point(), contradiction.contactIndex(), null));
     }
 
     boolean holdsEvent(long nowNs) {
@@ -184,13 +244,16 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         return stream.isEnded();
     }
 
-    /** Returns true if the station is not in quarantine, and has answered polls that were sent at {@code timeNs} or later. */
+    /** Returns true if the station is not in quarantine, may be believed, and has answered polls that were sent at {@code timeNs} or later. */
     boolean hasReadingsSince(long timeNs) {
         Long freshAtNs = watermark.getTimeNs();
-        return hasReadings && freshAtNs != null && freshAtNs - timeNs >= 0;
+        return hasReadings
+                && freshAtNs != null
+                && freshAtNs - timeNs >= 0
+                && streamContacts().noneMatch(ContactInterpreter::distrustsReplies);
     }
 
-    void handOver(String successor, long connectionEpoch) {
+    void handOver(ReplicaToGateway.Successor successor) {
         List<StreamRecord.RetainedEvent> retainedEvents = new ArrayList<>();
         for (Point point : points) {
             for (int index = 0; index < point.contacts.size(); index++) {
@@ -200,7 +263,8 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
                 }
             }
         }
-        endStream(new StreamRecord.Handover(successor, connectionEpoch, retainedEvents));
+        endStream(new StreamRecord.Handover(
+                successor.gateway(), successor.connectionEpoch(), successor.logTimeMs(), retainedEvents));
     }
 
     @Override
@@ -223,7 +287,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
                     || !Objects.equals(
                             catalogEntry, context.cluster().get().stations().get(layout.station()))
                     || !pendingDevicesByPermit.values().containsAll(reportedPendingDevices);
-            hasReadings |= freshAtNs - quarantineEndNs >= 0;
+            hasReadings |= stream.isGranted() && freshAtNs - quarantineEndNs >= 0;
             if (isOutdated) {
                 requestSnapshot();
             }
@@ -235,12 +299,13 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     }
 
     @Override
-    public void onEventLoss(LossCause cause) {
+    public void onEventLoss(GapCause cause) {
         stream.appendRecord(new StreamRecord.Gap());
-        startQuarantine(layout.profile().getMaxCacheAgeNs());
+        startQuarantine(cause, layout.profile().getMaxCacheAgeNs());
         watermark = createWatermark();
+        points.forEach(point -> point.eventPosition = null);
         streamContacts().forEach(contact -> {
-            if (cause == LossCause.OVERFLOW) {
+            if (cause == GapCause.OVERFLOW) {
                 contact.discardEvent(loop.getMonotonicTimeNs());
             }
             contact.resetValue();
@@ -334,19 +399,16 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     }
 
     /** Call it after the record of the gap, because its mark would make the earlier readings fresh. */
-    private void startQuarantine(long cacheAgeNs) {
+    private void startQuarantine(GapCause cause, long cacheAgeNs) {
         long gapNs = loop.getMonotonicTimeNs();
         quarantineEndNs = gapNs + Math.max(0, fenceNs - gapNs) + cacheAgeNs;
         hasReadings = false;
         events.startBacklog(gapNs);
+        stream.appendRecord(new StreamRecord.QuarantineStarted(
+                cause,
+                TimeUnit.NANOSECONDS.toMillis(Math.max(0, fenceNs - gapNs)),
+                TimeUnit.NANOSECONDS.toMillis(cacheAgeNs)));
         stream.setMark(gapNs, false);
-        long durationMs = TimeUnit.NANOSECONDS.toMillis(quarantineEndNs - gapNs);
-        if (durationMs > 0) {
-            problems.setProblem("events may have been missed, so no reply counts for " + Math.ceilDiv(durationMs, 1_000)
-                    + " s; a lower maxCacheAgeMs"
-                    + (fenceNs - gapNs > 0 ? ", or an eventQueue other than 'shared'," : "")
-                    + " would shorten that, if the station has it");
-        }
     }
 
     private void endStream(StreamRecord.Content lastRecord) {

@@ -9,6 +9,7 @@ final class RecordStream {
     private final StationConnection connection;
     private final StreamWriter writer;
     private final FrameAcknowledger acknowledger;
+    private boolean isGranted;
     private boolean isEnded;
 
     RecordStream(String station, StationConnection connection, StreamWriter writer, FrameAcknowledger acknowledger) {
@@ -24,6 +25,17 @@ final class RecordStream {
 
     boolean isEnded() {
         return isEnded;
+    }
+
+    /** Returns false while the stream has no grant, and so only late records. */
+    boolean isGranted() {
+        return isGranted;
+    }
+
+    void startStream(StreamRecord.Started started) {
+        writer.removeMark(station);
+        appendRecord(started);
+        isGranted = true;
     }
 
     void appendRecord(StreamRecord.Content content) {
@@ -46,7 +58,7 @@ final class RecordStream {
     }
 
     void setMark(long freshAtNs, boolean hasReadings) {
-        if (!isEnded) {
+        if (isGranted && !isEnded) {
             writer.setMark(
                     station, connection.getEpoch(), freshAtNs, connection.toStationClockMs(freshAtNs), hasReadings);
         }

@@ -9,6 +9,7 @@ import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.LogClock;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.GatewayToReplica;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -38,6 +39,7 @@ final class StreamUploader {
 
     private final LeaderChannel leader;
     private final Supplier<ClusterView> cluster;
+    private final InstantSource wallClock;
     private final StreamWriter writer;
     private final Deque<StreamBatch> recoveredBatches;
     private final Runnable recoveryListener;
@@ -57,11 +59,13 @@ final class StreamUploader {
     StreamUploader(
             LeaderChannel leader,
             Supplier<ClusterView> cluster,
+            InstantSource wallClock,
             StreamWriter writer,
             List<StreamBatch> recoveredBatches,
             Runnable recoveryListener) {
         this.leader = leader;
         this.cluster = cluster;
+        this.wallClock = wallClock;
         this.writer = writer;
         this.recoveredBatches = new ArrayDeque<>(recoveredBatches);
         this.recoveryListener = recoveryListener;
@@ -72,6 +76,10 @@ final class StreamUploader {
     /** Returns true if no grant that this gateway has not received can be older than {@link #LEASE_NS}. Thread-safe. */
     boolean hasLease(long nowNs) {
         return nowNs - leaseEndNs < 0;
+    }
+
+    boolean hasRecoveredBatches() {
+        return !recoveredBatches.isEmpty();
     }
 
     void handleNewLeader() {
@@ -113,7 +121,7 @@ final class StreamUploader {
         if (!recoveredBatches.isEmpty()
                 && getCurrentUploads().size() < MAX_UPLOADS_IN_FLIGHT
                 && getCurrentUploads().stream().noneMatch(Upload::isRecovered)) {
-            sendUpload(clock, new Upload(recoveredBatches.getFirst(), nowNs, true));
+            sendUpload(clock, new Upload(recoveredBatches.getFirst(), nowNs, true), List.of());
         }
     }
 
@@ -138,16 +146,19 @@ final class StreamUploader {
                                 clock.getLatestLogTimeMs()),
                         mark.hasReadings()))
                 .toList();
-        sendUpload(
-                clock,
-                new Upload(new StreamBatch(batch.runId(), batch.firstIndex(), batch.records(), marks), nowNs, false));
+        sendUpload(clock, new Upload(batch, nowNs, false), marks);
     }
 
-    private void sendUpload(LogClock clock, Upload upload) {
+    private void sendUpload(LogClock clock, Upload upload, List<StreamBatch.Mark> marks) {
+        StreamBatch batch = upload.batch();
         uploadsById.put(nextUploadId, upload);
-        boolean hasEarlierRecords = !upload.isRecovered() && upload.batch().firstIndex() > writer.getCommittedCount();
+        boolean hasEarlierRecords = !upload.isRecovered() && batch.firstIndex() > writer.getCommittedCount();
         leader.sendToLeader(new GatewayToReplica.StreamUpload(
-                clock.getTerm(), cluster.get().catalogId(), nextUploadId++, upload.batch(), hasEarlierRecords));
+                clock.getTerm(),
+                cluster.get().catalogId(),
+                nextUploadId++,
+                new StreamBatch(batch.runId(), batch.firstIndex(), batch.records(), marks, wallClock.millis()),
+                hasEarlierRecords));
     }
 
     private Collection<Upload> getCurrentUploads() {

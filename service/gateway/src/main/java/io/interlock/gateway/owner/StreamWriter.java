@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Numbers the records of all streams of one gateway process, and keeps them until they are committed. A record is
@@ -22,6 +23,7 @@ final class StreamWriter {
     private static final int MAX_UNCOMMITTED_RECORDS = 1_000_000;
 
     private final long runId;
+    private final Consumer<StreamRecord> recordListener;
     private final List<StreamRecord> records = new ArrayList<>();
     private final Map<String, PendingMark> marksByStation = new LinkedHashMap<>();
     private final Set<String> stationsWithUnsentMark = new LinkedHashSet<>();
@@ -42,13 +44,15 @@ final class StreamWriter {
             boolean hasReadings,
             long recordCount) {}
 
-    StreamWriter(long runId) {
+    StreamWriter(long runId, Consumer<StreamRecord> recordListener) {
+        this.recordListener = recordListener;
         this.runId = runId;
     }
 
     /** Returns the number of records up to and including {@code record}. */
     synchronized long appendRecord(StreamRecord record) {
         records.add(record);
+        recordListener.accept(record);
         return getRecordCount();
     }
 
@@ -93,8 +97,7 @@ final class StreamWriter {
         return new StreamBatch(
                 runId,
                 firstIndex + start,
-                List.copyOf(records.subList(start, Math.min(records.size(), start + maxCount))),
-                List.of());
+                List.copyOf(records.subList(start, Math.min(records.size(), start + maxCount))));
     }
 
     /** Returns the unsent marks that hold after the first {@code recordCount} records, and counts them as sent. */

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the end positions that the events of one station show into records.
@@ -64,10 +63,10 @@ final class SwitchEventReporter {
         releaseEvent(device);
     }
 
-    void reportEvent(String device, Position position, ObjectListener.@Nullable EventTime time, long nowNs) {
+    void reportEvent(String device, Position position, ObjectListener.EventDetails details, long nowNs) {
         releaseEvent(device);
         var event = new StreamRecord.SwitchEvent(
-                device, position, time == null ? null : time.epochMs(), nowNs - backlogEndNs < 0);
+                device, position, details.timeTagMs(), details.isCommanded(), nowNs - backlogEndNs < 0);
         if (awaitedDevices.contains(device)) {
             heldEventsByDevice.put(device, new HeldEvent(event, nowNs));
         } else {

@@ -1,10 +1,13 @@
 package io.interlock.gateway.owner;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.replication.storage.DirectoryInUseException;
 import io.interlock.replication.storage.Frames;
 import io.interlock.replication.storage.Storage;
 import io.interlock.replication.storage.WritableFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -30,6 +33,10 @@ final class WriteAheadLog {
     private @Nullable WritableFile file;
     private long offset;
     private long endIndex;
+    private @Nullable Closeable lock;
+
+    /** Without the names of the existing files, a new one could replace them. */
+    private @Nullable IOException recoveryFailure;
 
     private record FullFile(String name, long endIndex) {}
 
@@ -37,8 +44,25 @@ final class WriteAheadLog {
         this.storage = storage;
     }
 
-    /** Returns what earlier processes have left, oldest first. The indexes of the batches show what a damaged frame has lost. */
-    List<StreamBatch> recoverBatches() throws IOException {
+    /**
+     * Locks the directory, and returns what earlier processes have left, oldest first. The indexes of the batches show what a damaged
+     * frame has lost. If the directory is unusable, it returns nothing, and every append fails.
+     */
+    List<StreamBatch> recoverBatches() {
+        try {
+            lock = storage.acquireLock();
+            return readBatches();
+        } catch (DirectoryInUseException exception) {
+            throw new InvalidInputException("dataDirectory: " + exception.getMessage(), exception);
+        } catch (IOException exception) {
+            recoveryFailure = new IOException(
+                    "cannot open " + storage + ", so restart the gateway after the repair: " + exception, exception);
+            recoveredNames.clear();
+            return List.of();
+        }
+    }
+
+    private List<StreamBatch> readBatches() throws IOException {
         List<StreamBatch> batches = new ArrayList<>();
         for (String name : storage.listFiles(PREFIX)) {
             if (!name.matches(PREFIX + "[0-9]{16}")) {
@@ -78,7 +102,7 @@ final class WriteAheadLog {
                     || last.runId() != batch.runId()
                     || last.computeEndIndex() != batch.firstIndex()
                     || last.records().size() + batch.records().size() > StreamUploader.MAX_BATCH_RECORDS) {
-                joined.add(new StreamBatch(batch.runId(), batch.firstIndex(), new ArrayList<>(), List.of()));
+                joined.add(new StreamBatch(batch.runId(), batch.firstIndex(), new ArrayList<>()));
             }
             joined.getLast().records().addAll(batch.records());
         }
@@ -87,6 +111,9 @@ final class WriteAheadLog {
 
     /** Makes {@code batch} durable. After a failure, the next call starts a new file. */
     void appendBatch(StreamBatch batch) throws IOException {
+        if (recoveryFailure != null) {
+            throw recoveryFailure;
+        }
         endIndex = batch.computeEndIndex();
         try {
             WritableFile target = file == null ? createFile() : file;
@@ -112,6 +139,13 @@ final class WriteAheadLog {
     void deleteRecoveredFiles() throws IOException {
         while (!recoveredNames.isEmpty()) {
             storage.deleteFile(recoveredNames.removeFirst());
+        }
+    }
+
+    void close() throws IOException {
+        recoveryFailure = new IOException("the write-ahead log is closed");
+        try (Closeable unused = lock) {
+            closeFile();
         }
     }
 

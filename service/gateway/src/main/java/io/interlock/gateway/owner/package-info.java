@@ -1,5 +1,5 @@
 /**
  * Interprets each outstation at one fenced owner, and reports it as numbered records through a write-ahead log. It knows no
- * protocol. Only simulations use it so far: see {@code Gateway.Environment} and journal/field-path.md.
+ * protocol.  See journal/field-path.md.
  */
 package io.interlock.gateway.owner;

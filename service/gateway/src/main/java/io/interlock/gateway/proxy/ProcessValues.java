@@ -46,7 +46,12 @@ final class ProcessValues {
         };
     }
 
-    int readAddress(int index) {
+    /** Returns the common address and the object address together. */
+    long readKey(int index) {
+        return ((long) asdu.getCommonAddress() << Integer.SIZE) | readAddress(index);
+    }
+
+    private int readAddress(int index) {
         return asdu.isSequence()
                 ? asdu.getObjectAddress() + index
                 : (int) asdu.readLong(getElementOffset(index) - ADDRESS_BYTES, ADDRESS_BYTES);

@@ -3,6 +3,7 @@ package io.interlock.gateway.proxy;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.gateway.relay.RelayFrame;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
@@ -11,7 +12,7 @@ import io.interlock.iec104.pointlist.CommandKind;
 import java.util.Arrays;
 
 /** The header and first object of an encoded ASDU of any type, which a relay must read without decoding the rest. */
-final class RawAsdu {
+final class RawAsdu implements RelayFrame {
     static final int HEADER_BYTES = 6;
     private static final int ELEMENT_OFFSET = 9;
     private static final int CAUSE_OFFSET = 2;
@@ -51,8 +52,14 @@ final class RawAsdu {
         this.bytes = bytes;
     }
 
-    byte[] getBytes() {
+    @Override
+    public byte[] getBytes() {
         return bytes;
+    }
+
+    @Override
+    public int countObjects() {
+        return Math.max(1, getObjectCount());
     }
 
     int getType() {

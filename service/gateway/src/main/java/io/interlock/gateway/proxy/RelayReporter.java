@@ -3,6 +3,7 @@ package io.interlock.gateway.proxy;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.RelayedCommand.Response;
 import io.interlock.core.model.Action;
+import io.interlock.gateway.relay.ProxyClient;
 import io.interlock.iec104.asdu.Cause;
 import java.util.HashMap;
 import java.util.Map;

@@ -50,11 +50,16 @@ final class RequestRelay {
         return enqueueRequest(requestsByLink, new Waiting(link, asdu, deadlineMs, onSent));
     }
 
-    /**
-     * Returns false for a deactivation. A station may ignore it or answer it like an activation, and replies have no request
-     * id, so each later reply could count for a newer poll than its own.
-     */
+    /** Returns false if the caller must confirm {@code asdu} negatively. A deactivation is sent at once or never. */
     boolean addInterrogation(ScadaLink link, RawAsdu asdu) {
+        if (asdu.getCause() == Cause.DEACTIVATION) {
+            boolean isRelayed =
+                    !interrogationsByLink.containsKey(link) && channel.tryRelayDeactivation(asdu.getBytes());
+            if (isRelayed) {
+                responseRoutes.addRequest(link, asdu, channel.getStationClockMs());
+            }
+            return isRelayed;
+        }
         boolean isAccepted = asdu.getCause() == Cause.ACTIVATION;
         for (int commonAddress : asdu.isBroadcast() ? broadcastTargets.get() : Set.of(asdu.getCommonAddress())) {
             isAccepted = isAccepted
@@ -75,12 +80,16 @@ final class RequestRelay {
     /** Passes {@code asdu} to the link whose request it answers, and returns false if it answers none. */
     boolean routeResponse(RawAsdu asdu) {
         RawAsdu.Category category = asdu.getCategory();
-        if (category == RawAsdu.Category.INTERROGATION || Cause.isInterrogated(asdu.getCause())) {
+        if ((category == RawAsdu.Category.INTERROGATION && asdu.getCause() != Cause.DEACTIVATION_CONFIRMATION)
+                || Cause.isInterrogated(asdu.getCause())) {
             InterrogationRoutes.Match match = interrogationRoutes.routeResponse(asdu, channel.getStationClockMs());
             if (match == InterrogationRoutes.Match.CURRENT) {
                 scheduleNextInterrogation(!interrogationRoutes.hasCurrentRequest());
             }
-            return match != InterrogationRoutes.Match.NONE;
+            // A station may answer a deactivation as it does an activation.
+            return match != InterrogationRoutes.Match.NONE
+                    || (category == RawAsdu.Category.INTERROGATION
+                            && responseRoutes.routeResponse(asdu, channel.getStationClockMs()));
         }
         return category != RawAsdu.Category.MONITORING
                 && responseRoutes.routeResponse(asdu, channel.getStationClockMs());

@@ -1,6 +1,9 @@
 package io.interlock.gateway.proxy;
 
-import io.interlock.gateway.proxy.EventBuffer.Entry;
+import io.interlock.core.api.telemetry.RelayedEvent;
+import io.interlock.gateway.relay.EventBuffer;
+import io.interlock.gateway.relay.EventBuffer.Entry;
+import io.interlock.gateway.relay.RecentEvents;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
@@ -13,40 +16,37 @@ import org.jspecify.annotations.Nullable;
 /** The link layer of one SCADA connection, with a bounded queue of the ASDUs that its window does not admit yet. */
 final class ScadaLink {
     /** Holds a full event buffer and the interrogation reply of the largest station. */
-    private static final int MAX_QUEUED_OBJECTS = 4 * EventBuffer.CAPACITY;
+    private static final int MAX_QUEUED_OBJECTS = 4 * RelayedEvent.BUFFER_CAPACITY;
 
     private final EventLoop loop;
     private final Connection connection;
-    private final EventBuffer events;
+    private final EventBuffer<RawAsdu> events;
     private final LinkLayer link;
-    private final Deque<Entry> queued = new ArrayDeque<>();
+    private final Deque<Entry<RawAsdu>> queued = new ArrayDeque<>();
     /** Confirmations of switch commands, which pass the queued events: after a STARTDT, those take hundreds of round trips. */
-    private final Deque<Entry> confirmations = new ArrayDeque<>();
+    private final Deque<Entry<RawAsdu>> confirmations = new ArrayDeque<>();
 
-    private final Deque<Entry> unacknowledged = new ArrayDeque<>();
+    private final Deque<Entry<RawAsdu>> unacknowledged = new ArrayDeque<>();
     private final UnsentValues unsentValues;
     private int queuedObjectCount;
     /** The responses to switch commands in {@link #queued}, which no confirmation may pass. */
     private int queuedResponseCount;
 
     ScadaLink(
-            EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events, long maxCacheAgeNs) {
+            EventLoop loop,
+            Connection connection,
+            LinkParameters parameters,
+            EventBuffer<RawAsdu> events,
+            RecentEvents recentEvents) {
         this.loop = loop;
-        unsentValues = new UnsentValues(maxCacheAgeNs);
+        unsentValues = new UnsentValues(recentEvents);
         this.connection = connection;
         this.events = events;
         link = new LinkLayer(LinkLayer.Role.CONTROLLED, parameters, connection::send, loop.getMonotonicTimeNs());
     }
 
-    boolean readsBuffer(EventBuffer buffer) {
+    boolean readsBuffer(EventBuffer<RawAsdu> buffer) {
         return events.equals(buffer);
-    }
-
-    /** Call it when the connection ends. */
-    void handleClose() {
-        if (link.isStarted()) {
-            events.resetTransmittedSequence();
-        }
     }
 
     boolean isStarted() {
@@ -64,7 +64,7 @@ final class ScadaLink {
         boolean wasStarted = link.isStarted();
         byte[] asdu = link.receiveFrame(frame, loop.getMonotonicTimeNs());
         while (unacknowledged.size() > link.getUnacknowledgedCount()) {
-            events.acknowledgeEntries(unacknowledged.removeFirst().sequence());
+            events.acknowledgeEntry(unacknowledged.removeFirst());
         }
         if (!link.isStarted()) {
             queued.clear();
@@ -72,7 +72,7 @@ final class ScadaLink {
             queuedResponseCount = 0;
             queuedObjectCount = 0;
         } else if (!wasStarted) {
-            events.getEntries().forEach(this::sendEntry);
+            events.listEntries().forEach(this::sendEntry);
         }
         sendQueuedEntries();
         return asdu == null ? null : new RawAsdu(asdu);
@@ -83,7 +83,7 @@ final class ScadaLink {
     }
 
     void sendAsdu(RawAsdu asdu) {
-        sendEntry(new Entry(asdu, Entry.UNBUFFERED));
+        sendEntry(Entry.createUnbuffered(asdu));
     }
 
     /** Sends the values in {@code reply} to a poll of the gateway that the SCADA would otherwise miss. */
@@ -94,21 +94,21 @@ final class ScadaLink {
     }
 
     /** Closes the connection instead of skipping an entry, so that the SCADA knows that it must interrogate. */
-    void sendEntry(Entry entry) {
+    void sendEntry(Entry<RawAsdu> entry) {
         if (queuedObjectCount >= MAX_QUEUED_OBJECTS) {
             connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
-        } else if (link.isStarted() && (entry.sequence() == Entry.UNBUFFERED || !events.isIncomplete())) {
-            unsentValues.recordSent(entry, loop.getMonotonicTimeNs());
+        } else if (link.isStarted()) {
+            unsentValues.recordSent(entry);
             enqueueEntry(entry);
             sendQueuedEntries();
         }
     }
 
     /** A termination stays behind the events of its movement. */
-    private void enqueueEntry(Entry entry) {
-        queuedObjectCount += entry.countObjects();
+    private void enqueueEntry(Entry<RawAsdu> entry) {
+        queuedObjectCount += entry.frame().countObjects();
         if (isSwitchResponse(entry)
-                && entry.asdu().getCause() != Cause.ACTIVATION_TERMINATION
+                && entry.frame().getCause() != Cause.ACTIVATION_TERMINATION
                 && queuedResponseCount == 0) {
             confirmations.add(entry);
         } else {
@@ -117,7 +117,7 @@ final class ScadaLink {
         }
     }
 
-    private Entry dequeueEntry() {
+    private Entry<RawAsdu> dequeueEntry() {
         if (!confirmations.isEmpty()) {
             return confirmations.removeFirst();
         }
@@ -125,17 +125,16 @@ final class ScadaLink {
         return queued.removeFirst();
     }
 
-    private static boolean isSwitchResponse(Entry entry) {
-        return entry.asdu().getCategory() == RawAsdu.Category.SWITCH_COMMAND;
+    private static boolean isSwitchResponse(Entry<RawAsdu> entry) {
+        return entry.frame().getCategory() == RawAsdu.Category.SWITCH_COMMAND;
     }
 
     private void sendQueuedEntries() {
         while (!(confirmations.isEmpty() && queued.isEmpty()) && link.isWindowOpen()) {
-            Entry entry = dequeueEntry();
-            queuedObjectCount -= entry.countObjects();
+            Entry<RawAsdu> entry = dequeueEntry();
+            queuedObjectCount -= entry.frame().countObjects();
             unacknowledged.add(entry);
-            events.markTransmitted(entry.sequence());
-            link.sendAsdu(entry.asdu().getBytes(), loop.getMonotonicTimeNs());
+            link.sendAsdu(entry.frame().getBytes(), loop.getMonotonicTimeNs());
         }
     }
 }

@@ -12,6 +12,13 @@ import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.metrics.ProxyMetrics;
+import io.interlock.gateway.owner.OwnershipAgent;
+import io.interlock.gateway.relay.BacklogClient;
+import io.interlock.gateway.relay.EventBuffer;
+import io.interlock.gateway.relay.ExecutedCommands;
+import io.interlock.gateway.relay.ProxyClient;
+import io.interlock.gateway.relay.RecentEvents;
+import io.interlock.gateway.relay.RelayStream;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
@@ -45,29 +52,29 @@ public final class ScadaProxy implements ConnectionListener {
     private static final int MAX_SESSIONS = 8;
 
     private final Context context;
+    private final RelayStream.Context<RawAsdu> streamContext;
     private final Iec104Configuration.Proxy settings;
     private final List<String> stationIds;
 
-    /** The first station at each proxy address, which names its event log on all gateways. */
+    /** The first station at each proxy address, which names its buffer on all gateways. */
     private final Map<String, String> stationsByAddress = new LinkedHashMap<>();
 
-    private final Map<String, EventReplicator> replicatorsByAddress = new LinkedHashMap<>();
+    private final Map<String, RelayStream<RawAsdu>> streamsByAddress = new LinkedHashMap<>();
     private final List<ScadaSession> sessions = new ArrayList<>();
     private final TokenBuckets<ScadaProxy> logTokens = new TokenBuckets<>(1, 10);
     private @Nullable StationChannel channel;
     private @Nullable RequestRelay relay;
-    private ExecutedCommands executedCommands = new ExecutedCommands();
+    private ExecutedCommands<RawAsdu> executedCommands = new ExecutedCommands<>();
 
     /** What the sessions of one proxy share. */
     record Context(
             EventLoop loop,
             ProxyClient client,
-            EventLogClient eventLogs,
             ActivationAgent activation,
             ProxyMetrics metrics,
             CommandAddresses addresses,
             LinkParameters linkParameters,
-            long maxCacheAgeNs,
+            RecentEvents recentEvents,
             Supplier<String> requestIdGenerator,
             RelayReporter relayReporter) {}
 
@@ -75,11 +82,16 @@ public final class ScadaProxy implements ConnectionListener {
     public record Environment(
             Iec104Configuration.Proxy settings,
             ProxyClient client,
-            EventLogClient eventLogs,
+            BacklogClient backlogs,
             ProxyMetrics metrics,
             RandomGenerator random) {}
 
-    public ScadaProxy(Environment environment, EventLoop loop, Outstation outstation, ActivationAgent activation) {
+    public ScadaProxy(
+            Environment environment,
+            EventLoop loop,
+            Outstation outstation,
+            ActivationAgent activation,
+            OwnershipAgent ownership) {
         settings = environment.settings();
         stationIds = outstation.listStationIds();
         String requestIdPrefix =
@@ -89,12 +101,11 @@ public final class ScadaProxy implements ConnectionListener {
         context = new Context(
                 loop,
                 environment.client(),
-                environment.eventLogs(),
                 activation,
                 environment.metrics(),
                 addresses,
                 outstation.getLinkParameters(),
-                outstation.getSettings().getProfile().getMaxCacheAgeNs(),
+                new RecentEvents(outstation.getSettings().getProfile().getMaxCacheAgeNs()),
                 () -> requestIdPrefix + requestCount.incrementAndGet(),
                 new RelayReporter(addresses, environment.client()));
         for (ConfiguredStation station : outstation.stations()) {
@@ -103,7 +114,9 @@ public final class ScadaProxy implements ConnectionListener {
                 stationsByAddress.merge(address, station.getId(), BinaryOperator.minBy(Comparator.naturalOrder()));
             }
         }
-        activation.setHandoverListener(() -> stationsByAddress.values().forEach(environment.eventLogs()::releaseLog));
+        streamContext =
+                new RelayStream.Context<>(loop, ownership, environment.backlogs(), environment.metrics(), RawAsdu::new);
+        ownership.setAdoptionListener(() -> streamsByAddress.values().forEach(stream -> stream.claimBuffer(false)));
     }
 
     /** Binds the proxy addresses, until the results are cancelled. */
@@ -121,18 +134,21 @@ public final class ScadaProxy implements ConnectionListener {
     @Override
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
-        executedCommands = new ExecutedCommands();
+        executedCommands = new ExecutedCommands<>();
         relay = new RequestRelay(newChannel, context.linkParameters(), this::getBroadcastTargets);
-        stationsByAddress.forEach((address, station) -> replicatorsByAddress.put(
-                address, new EventReplicator(context, station, newChannel, this::limitAcknowledgement)));
+        stationsByAddress.forEach((address, station) ->
+                streamsByAddress.put(address, new RelayStream<>(streamContext, station, newChannel.getEpoch())));
         context.activation().onConnect(newChannel);
     }
 
     @Override
     public void onStart() {
-        replicatorsByAddress
-                .values()
-                .forEach(replicator -> replicator.startReplication(() -> listLinks(replicator.getBuffer())));
+        context.recentEvents().restart(context.loop().getMonotonicTimeNs());
+        for (RelayStream<RawAsdu> stream : streamsByAddress.values()) {
+            stream.claimBuffer(sessions.stream()
+                    .map(ScadaSession::getLink)
+                    .noneMatch(link -> link.readsBuffer(stream.getBuffer()) && link.isStarted()));
+        }
         context.activation().onStart();
     }
 
@@ -149,26 +165,25 @@ public final class ScadaProxy implements ConnectionListener {
                 publishEvent(asdu);
             }
         }
-        replicatorsByAddress.values().forEach(EventReplicator::submitIfDue);
-        limitAcknowledgement();
         currentRelay.sendDueRequests();
     }
 
     @Override
     public @Nullable CommandFrames onCommand(FieldCommand command) {
-        ExecutedCommands.Execute execute = executedCommands.findExecute(command);
+        ExecutedCommands.Execute<RawAsdu> execute = executedCommands.findExecute(command);
         if (execute == null) {
             return null;
         }
         String requestId = execute.request().requestId();
         sessions.forEach(session -> session.getCommands().acceptDelivery(requestId));
-        return execute.frames();
+        return CommandEncoding.createFrames(execute);
     }
 
     @Override
     public void onClose(boolean isClosedByStation) {
-        replicatorsByAddress.values().forEach(EventReplicator::stopReplication);
-        replicatorsByAddress.clear();
+        boolean hasUnansweredBroadcast = requireNonNull(channel).isAwaitingBroadcastReply();
+        streamsByAddress.values().forEach(stream -> stream.endStream(hasUnansweredBroadcast));
+        streamsByAddress.clear();
         channel = null;
         relay = null;
         context.activation().onClose(isClosedByStation);
@@ -188,35 +203,31 @@ public final class ScadaProxy implements ConnectionListener {
     private void publishEvent(RawAsdu asdu) {
         // Cyclic, background and interrogated values are sent again anyway, and would displace events.
         boolean isBuffered = asdu.getCause() >= Cause.SPONTANEOUS && !Cause.isInterrogated(asdu.getCause());
-        for (EventReplicator replicator : replicatorsByAddress.values()) {
-            EventBuffer.Entry entry =
-                    isBuffered ? replicator.addEvent(asdu) : new EventBuffer.Entry(asdu, EventBuffer.Entry.UNBUFFERED);
+        ProcessValues values = new ProcessValues(asdu);
+        boolean isStatus = !values.isMeasurement();
+        if (isStatus && Cause.isEvent(asdu.getCause()) && asdu.getCause() != Cause.CYCLIC) {
+            for (int index = 0; index < values.getCount(); index++) {
+                context.recentEvents()
+                        .recordEvent(
+                                values.readKey(index),
+                                values.readValue(index),
+                                context.loop().getMonotonicTimeNs());
+            }
+        }
+        for (RelayStream<RawAsdu> stream : streamsByAddress.values()) {
+            EventBuffer.Entry<RawAsdu> entry =
+                    isBuffered ? stream.addEvent(asdu, isStatus) : EventBuffer.Entry.createUnbuffered(asdu);
             for (ScadaSession session : sessions) {
-                if (session.getLink().readsBuffer(replicator.getBuffer())) {
+                if (session.getLink().readsBuffer(stream.getBuffer())) {
                     session.getLink().sendEntry(entry);
                 }
             }
         }
     }
 
-    private List<ScadaLink> listLinks(EventBuffer buffer) {
-        return sessions.stream()
-                .map(ScadaSession::getLink)
-                .filter(link -> link.readsBuffer(buffer))
-                .toList();
-    }
-
-    private void limitAcknowledgement() {
-        long limit = EventReplicator.NO_FRAME;
-        for (EventReplicator replicator : replicatorsByAddress.values()) {
-            limit = Math.min(limit, replicator.getAcknowledgementLimit());
-        }
-        requireNonNull(channel).limitAcknowledgement(limit);
-    }
-
     /** An outstation that ignores a broadcast interrogation would otherwise lose every connection to the poll timeout. */
     private Set<Integer> getBroadcastTargets() {
-        return replicatorsByAddress.values().stream().anyMatch(EventReplicator::hasInheritedBroadcastFailure)
+        return streamsByAddress.values().stream().anyMatch(RelayStream::inheritsBroadcastFailure)
                 ? context.addresses().getCommonAddresses()
                 : Set.of(Asdu.BROADCAST_ADDRESS);
     }
@@ -246,7 +257,6 @@ public final class ScadaProxy implements ConnectionListener {
     private void removeSession(ScadaSession session, String reason) {
         if (sessions.remove(session)) {
             context.metrics().connections().decrementAndGet();
-            session.getLink().handleClose();
             session.close(reason);
         }
     }
@@ -277,19 +287,18 @@ public final class ScadaProxy implements ConnectionListener {
             client = connection.getRemoteAddress().getHostAddress();
             String error = findAuthorizationError(connection);
             ActivationAgent activation = context.activation();
-            EventReplicator replicator = replicatorsByAddress.get(address);
+            RelayStream<RawAsdu> stream = streamsByAddress.get(address);
             if (error != null) {
                 refuseConnection(connection, error);
             } else if (channel == null
                     || relay == null
-                    || replicator == null
-                    || replicator.isClaiming()
+                    || stream == null
+                    || !stream.tryAdmitScada()
                     || !(activation.isStarted() || activation.canActivateWithoutLeader())) {
                 activation.dialWithoutLeader();
                 connection.close(INACTIVE_REASON);
             } else if (reserveSession()) {
-                session =
-                        new ScadaSession(context, connection, replicator.getBuffer(), channel, relay, executedCommands);
+                session = new ScadaSession(context, connection, stream, channel, relay, executedCommands);
                 sessions.add(session);
                 context.metrics().connections().incrementAndGet();
             } else {

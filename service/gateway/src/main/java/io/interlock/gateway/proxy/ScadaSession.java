@@ -7,6 +7,10 @@ import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.proxy.RawAsdu.Category;
+import io.interlock.gateway.relay.ArrivalClock;
+import io.interlock.gateway.relay.ExecutedCommands;
+import io.interlock.gateway.relay.RelayStream;
+import io.interlock.gateway.relay.SwitchCommands;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
@@ -36,7 +40,8 @@ final class ScadaSession {
     private final StationChannel channel;
     private final RequestRelay relay;
     private final ScadaLink link;
-    private final SwitchCommands commands;
+    private final SwitchCommands<RawAsdu> commands;
+    private final RelayStream<RawAsdu> stream;
     private final ArrivalClock arrivalClock;
     private final Cancellable timer;
     private final TokenBuckets<ScadaSession> commandTokens =
@@ -46,17 +51,19 @@ final class ScadaSession {
     ScadaSession(
             ScadaProxy.Context proxy,
             Connection connection,
-            EventBuffer events,
+            RelayStream<RawAsdu> stream,
             StationChannel channel,
             RequestRelay relay,
-            ExecutedCommands executedCommands) {
+            ExecutedCommands<RawAsdu> executedCommands) {
         this.proxy = proxy;
         this.connection = connection;
         this.channel = channel;
         this.relay = relay;
-        link = new ScadaLink(proxy.loop(), connection, proxy.linkParameters(), events, proxy.maxCacheAgeNs());
-        commands = new SwitchCommands(
-                proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator(), executedCommands);
+        this.stream = stream;
+        link = new ScadaLink(
+                proxy.loop(), connection, proxy.linkParameters(), stream.getBuffer(), proxy.recentEvents());
+        commands = new SwitchCommands<>(
+                proxy.loop(), proxy.client(), new CommandEncoding(link), proxy.requestIdGenerator(), executedCommands);
         arrivalClock = new ArrivalClock(channel.getStationClockMs());
         timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
     }
@@ -65,7 +72,7 @@ final class ScadaSession {
         return link;
     }
 
-    SwitchCommands getCommands() {
+    SwitchCommands<RawAsdu> getCommands() {
         return commands;
     }
 
@@ -76,7 +83,7 @@ final class ScadaSession {
                     .forEach(
                             index -> frameTokens.consumeToken(this, proxy.loop().getMonotonicTimeNs()));
             proxy.activation().activateWithoutLeader();
-            if (!proxy.activation().isActivated()) {
+            if (!proxy.activation().isActivated() || !stream.tryAdmitScada()) {
                 throw new InvalidInputException(ScadaProxy.INACTIVE_REASON);
             }
         }
@@ -155,8 +162,7 @@ final class ScadaSession {
         }
         boolean isAccepted = (request.getCause() == Cause.DEACTIVATION || tryConsumeToken(commandTokens))
                 && commands.acceptCommand(
-                        request,
-                        target,
+                        CommandEncoding.decodeCommand(request, target),
                         new SwitchCommands.Arrival(channel.getEpoch(), arrivalMs, channel.getStationClockMs()));
         return rejectUnless(isAccepted, request);
     }

@@ -134,7 +134,7 @@ final class StationLinkSession extends DriverSession {
         if (!isSubscribed) {
             throw new InvalidInputException("snapshot arrived before subscribe");
         }
-        var header = new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false, 0);
+        var header = new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation());
         PointImage image = StationMessages.createImage(snapshot);
         ChangeStream current = getStream();
         if (current != null && current.tryRefreshImage(header, snapshot.getSequence(), image)) {

@@ -6,14 +6,12 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.PointChange;
 import io.interlock.core.api.telemetry.StationReport.Snapshot;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
-import io.interlock.core.model.Position;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +40,6 @@ public final class ChangeStream {
     private @Nullable Map<String, PointValue> initialValues = new HashMap<>();
 
     private List<String> reportedPendingDevices = List.of();
-    private List<String> inheritedPendingDevices = List.of();
     private @Nullable StationPoints catalogEntry;
     private long sequence;
     private long nextFromSequence;
@@ -50,7 +47,6 @@ public final class ChangeStream {
     private long stationClockMs;
     private boolean hasWatermark;
     private boolean isWatermarkUnsent;
-    private boolean isWatermarkRepeated;
     private boolean isSnapshotRequested;
     private boolean hasPendingDeviceEnded;
     private boolean hasGap = true;
@@ -58,13 +54,8 @@ public final class ChangeStream {
     private boolean isActivated;
     private boolean isEnded;
 
-    /**
-     * The constant properties of a stream.
-     *
-     * @param isPrivate true if this gateway, and not the station, assigns the epoch and the sequence numbers
-     * @param maxCommandDelayMs how long after its deadline the station may still accept a command
-     */
-    public record Header(String station, long epoch, long incarnation, boolean isPrivate, long maxCommandDelayMs) {}
+    /** The constant properties of a stream. */
+    public record Header(String station, long epoch, long incarnation) {}
 
     /** Creates a stream whose {@code image} is the state after event {@code sequence}. */
     public ChangeStream(Header header, long sequence, PointImage image, StationSession session, StreamQueue queue) {
@@ -98,65 +89,11 @@ public final class ChangeStream {
         int previousRawValue = image.getRawValue(index);
         boolean isChange = image.setRawValue(index, rawValue);
         if (isChange) {
-            PointValue previous = image.classifyValue(index, previousRawValue);
-            // A private stream starts without values, so a point's first one belongs to the snapshot.
-            if (initialValues == null
-                    || !header.isPrivate()
-                    || (previous != PointValue.BAD_QUALITY && previous != PointValue.UNCONFIRMED)
-                    || initialValues.containsKey(image.getId(index))) {
-                addChange(new PointChange(sequence, image.getId(index), image.getValue(index)), previous);
-            }
+            addChange(
+                    new PointChange(sequence, image.getId(index), image.getValue(index)),
+                    image.classifyValue(index, previousRawValue));
         }
         return isChange;
-    }
-
-    /**
-     * Appends the event that switch {@code index} has left the unconfirmed {@code rawValue}, if that is an end position.
-     *
-     * @param isInBacklog true if the value may be older than this stream
-     */
-    public synchronized void appendPassedValue(int index, int rawValue, boolean isInBacklog) {
-        Position position = image.findPassedPosition(index, rawValue);
-        if (position != null) {
-            sequence++;
-            PointValue value = image.getValue(index);
-            addChange(
-                    new PointChange(
-                            sequence,
-                            image.getId(index),
-                            value,
-                            isInBacklog ? null : position,
-                            isInBacklog ? position : null),
-                    value);
-        }
-    }
-
-    /**
-     * Starts this private stream with the positions that the ended stream {@code previous} could not report, as a backlog.
-     * Both must have the same points.
-     */
-    public void inheritPositions(ChangeStream previous) {
-        for (PointChange change : previous.listUnreportedChanges()) {
-            Stream.of(
-                            change.backlogPosition(),
-                            change.passedPosition(),
-                            change.value().findPosition())
-                    .filter(Objects::nonNull)
-                    .forEach(position -> appendInheritedPosition(change.point(), position));
-        }
-    }
-
-    private synchronized void appendInheritedPosition(String point, Position position) {
-        addChange(new PointChange(++sequence, point, PointValue.BAD_QUALITY, null, position), PointValue.BAD_QUALITY);
-    }
-
-    private synchronized List<PointChange> listUnreportedChanges() {
-        List<PointChange> changes = new ArrayList<>();
-        if (!isActivated && initialValues != null) {
-            initialValues.forEach((point, value) -> changes.add(new PointChange(nextFromSequence, point, value)));
-            changes.addAll(unsentChanges);
-        }
-        return changes;
     }
 
     private void addChange(PointChange change, PointValue previous) {
@@ -188,27 +125,6 @@ public final class ChangeStream {
         commands.putStatus(report, device);
     }
 
-    /** Takes over the commands of {@code previous}, the ended stream of the same epoch. */
-    public synchronized void inheritCommands(ChangeStream previous) {
-        commands.addAll(previous.commands);
-        inheritedPendingDevices = previous.inheritedPendingDevices;
-    }
-
-    /** Sets the devices that a command of an earlier incarnation may still move. Each snapshot lists them as pending. */
-    public synchronized void setInheritedPendingDevices(List<String> devices) {
-        isSnapshotRequested |= !devices.equals(inheritedPendingDevices);
-        inheritedPendingDevices = devices;
-    }
-
-    public synchronized boolean isInCatalog(int index) {
-        return image.isInCatalog(index);
-    }
-
-    /** Returns true if two raw values of point {@code index} mean the same to decisions. */
-    public synchronized boolean isEquivalent(int index, int rawValue, int otherRawValue) {
-        return image.classifyValue(index, rawValue) == image.classifyValue(index, otherRawValue);
-    }
-
     /** Records that the stream holds every change that occurred before {@code freshAtNs} on the gateway's clock. */
     public synchronized void advanceWatermark(long freshAtNs, long stationClockMs) {
         this.freshAtNs = freshAtNs;
@@ -222,7 +138,7 @@ public final class ChangeStream {
 
     /** Repeats the watermark, which may be old, for a new leader. */
     public synchronized void resendWatermark() {
-        isWatermarkRepeated = true;
+
         enqueueWatermark();
     }
 
@@ -280,11 +196,8 @@ public final class ChangeStream {
     /** Adds everything unsent to {@code reports}, and returns false if the stream has ended. */
     public synchronized boolean drainReports(LogClock clock, List<StationReport> reports) {
         boolean needsSnapshot = hasGap || isSnapshotRequested;
-        // The clock of a private stream is the gateway's own, so it is known now, however old the readings are.
-        Long clockSampleLogTimeMs =
-                (needsSnapshot || isWatermarkRepeated) && header.isPrivate() ? clock.getLatestLogTimeMs() : null;
         Watermark watermark = isWatermarkUnsent || needsSnapshot
-                ? new Watermark(clock.getTerm(), clock.toLogTimeMs(freshAtNs), stationClockMs, clockSampleLogTimeMs)
+                ? new Watermark(clock.getTerm(), clock.toLogTimeMs(freshAtNs), stationClockMs, null)
                 : null;
         if (!hasGap) {
             reports.add(new StationReport(
@@ -298,15 +211,12 @@ public final class ChangeStream {
                     needsSnapshot ? null : watermark));
         }
         if (needsSnapshot) {
-            reportedPendingDevices = Stream.concat(
-                            commands.getPendingDevices().stream(), inheritedPendingDevices.stream())
-                    .distinct()
-                    .toList();
+            reportedPendingDevices = commands.getPendingDevices();
             Snapshot snapshot = new Snapshot(
                     image.getReadings(initialValues == null ? Map.of() : initialValues),
                     header.incarnation(),
                     reportedPendingDevices,
-                    header.maxCommandDelayMs());
+                    0L);
             reports.add(new StationReport(
                     header.station(),
                     header.epoch(),
@@ -327,7 +237,7 @@ public final class ChangeStream {
         hasGap = false;
         isSnapshotRequested = false;
         isWatermarkUnsent = false;
-        isWatermarkRepeated = false;
+
         isQueuedAsUrgent = false;
         return !isEnded;
     }

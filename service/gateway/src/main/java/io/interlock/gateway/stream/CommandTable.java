@@ -33,11 +33,6 @@ final class CommandTable {
         }
     }
 
-    void addAll(CommandTable other) {
-        pendingByPermit.putAll(other.pendingByPermit);
-        endedByPermit.putAll(other.endedByPermit);
-    }
-
     List<String> getPendingDevices() {
         return pendingByPermit.values().stream()
                 .map(PendingCommand::device)

@@ -10,9 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The alarm conditions that drivers see, which the uplink reports to the leader. Thread-safe. */
@@ -24,7 +22,6 @@ public final class GatewayAlarms {
             "Interrogation replies contradict the latest event of these points, so they are unknown. Either the station answers from a stale cache, or an event was lost. Clear the alarm only if the replies are correct.";
 
     private final Map<Key, Registration> registrations = new LinkedHashMap<>();
-    private final Map<Key, Consumer<List<String>>> clearingListeners = new ConcurrentHashMap<>();
     private boolean isReportDue;
     private long lastReportId;
 
@@ -53,14 +50,17 @@ public final class GatewayAlarms {
         }
     }
 
+    /** Sets a condition of the gateway itself, or withdraws it if {@code message} is null. */
+    public synchronized void setGatewayCondition(AlarmCode code, @Nullable String message) {
+        registrations.compute(
+                new Key(code, Alarm.NO_STATION),
+                (key, previous) -> message == null ? null : new Registration(List.of(), message, () -> {}, null));
+        isReportDue = true;
+    }
+
     /** As {@link #setCondition}, for {@link AlarmCode#REPLY_CONTRADICTS_EVENT}. */
     public void setContradictedPoints(String station, List<String> points, Runnable onCleared) {
         setCondition(AlarmCode.REPLY_CONTRADICTS_EVENT, station, points, CONTRADICTION_MESSAGE, onCleared);
-    }
-
-    /** {@code listener} gets the points of each alarm that operators clear, whichever gateway raised it, on the uplink's event loop. */
-    public void setClearingListener(AlarmCode code, String station, Consumer<List<String>> listener) {
-        clearingListeners.put(new Key(code, station), listener);
     }
 
     public synchronized void requestReport() {
@@ -82,11 +82,6 @@ public final class GatewayAlarms {
     /** Takes the leader's list. A condition whose alarm was in an earlier list, and is not in this one, was cleared. */
     public void applyActiveAlarms(ReplicaToGateway.ActiveAlarms active) {
         removeClearedConditions(active).forEach(cleared -> cleared.onCleared().run());
-        active.alarms().stream()
-                .filter(alarm -> alarm.state() == Alarm.State.CLEARED)
-                .forEach(alarm -> clearingListeners
-                        .getOrDefault(new Key(alarm.code(), alarm.station()), points -> {})
-                        .accept(alarm.points()));
     }
 
     private synchronized List<Registration> removeClearedConditions(ReplicaToGateway.ActiveAlarms active) {

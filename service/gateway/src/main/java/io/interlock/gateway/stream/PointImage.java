@@ -3,7 +3,6 @@ package io.interlock.gateway.stream;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.PointReading;
-import io.interlock.core.model.Position;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The latest raw value of each point that a station declared. Only the points that the catalog gives the station are
@@ -105,16 +103,6 @@ public final class PointImage {
         int previous = rawValues[index];
         rawValues[index] = rawValue;
         return isInCatalog[index] && classifyValue(index, previous) != classifyValue(index, rawValue);
-    }
-
-    /** Returns the end position that {@code rawValue} means, unless it is the current value or the point is not reported. */
-    @Nullable
-    Position findPassedPosition(int index, int rawValue) {
-        PointValue value = classifyValue(index, rawValue);
-        if (!isInCatalog[index] || value == getValue(index)) {
-            return null;
-        }
-        return value.findPosition();
     }
 
     PointValue getValue(int index) {

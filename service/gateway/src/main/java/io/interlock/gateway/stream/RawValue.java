@@ -2,8 +2,10 @@ package io.interlock.gateway.stream;
 
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.model.Position;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code int} form of a reading before classification. It is the encoding of the station link (a {@link
@@ -51,6 +53,11 @@ public final class RawValue {
         boolean isUnknown =
                 rawValue == UNCONFIRMED || (!isSensor && rawValue == SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE);
         return isUnknown ? rawValue : getBadQuality(isSensor);
+    }
+
+    /** Returns null unless {@code rawValue} of a switch is an end position. */
+    public static @Nullable Position findPosition(int rawValue) {
+        return classifySwitch(rawValue).findPosition();
     }
 
     static PointValue classifySwitch(int rawValue) {

@@ -125,8 +125,6 @@ final class ActiveStreams {
         ChangeStream stream = streamsByStation.get(station);
         if (stream != null) {
             stream.requestSnapshot();
-            // The leader adopts another epoch only with a watermark that is later than the applied data.
-            stream.getSession().requestWatermark(station);
         }
     }
 
@@ -155,7 +153,7 @@ final class ActiveStreams {
             return;
         }
         setLinkState(stream, false);
-        stream.getSession().removeStation(stream.getHeader().station());
+        stream.getSession().close("the station is no longer in the model");
         convertedReportsByStation.remove(stream.getHeader().station());
     }
 
@@ -166,8 +164,7 @@ final class ActiveStreams {
         } else {
             streamsByStation.remove(station);
         }
-        changedLinks.put(
-                station, new LinkState(station, isUp, stream.getHeader().isPrivate()));
+        changedLinks.put(station, new LinkState(station, isUp, false));
         reportLinkWithoutStream(station);
     }
 

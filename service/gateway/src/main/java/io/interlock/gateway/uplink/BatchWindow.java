@@ -4,7 +4,6 @@ import io.interlock.core.api.telemetry.StationReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The batches that were sent and are not yet committed. While the window is full, changes wait in their streams, so a
@@ -17,7 +16,6 @@ final class BatchWindow {
     private static final int MAX_ITEMS = 32_768;
 
     private final Deque<SentBatch> batches = new ArrayDeque<>();
-    private final UnloggedReports unloggedReports = new UnloggedReports();
     private long lastBatchId;
     private int itemCount;
 
@@ -56,12 +54,9 @@ final class BatchWindow {
         return lastBatchId;
     }
 
-    /** The reports that change one of {@code unloggedDevices} leave the window, but are kept for {@link #drainForResend}. */
-    void removeCommitted(long batchId, List<String> unloggedDevices) {
+    void removeCommitted(long batchId) {
         while (!batches.isEmpty() && batches.getFirst().batchId() <= batchId) {
-            SentBatch batch = batches.removeFirst();
-            itemCount -= batch.itemCount();
-            unloggedReports.updateReports(batch.reports(), unloggedDevices);
+            itemCount -= batches.removeFirst().itemCount();
         }
     }
 
@@ -70,9 +65,8 @@ final class BatchWindow {
      * Watermarks are removed, because they hold only in the term for which they were computed.
      */
     List<List<StationReport>> drainForResend() {
-        List<List<StationReport>> uncommitted = Stream.concat(
-                        Stream.of(unloggedReports.drainReports()),
-                        batches.stream().map(SentBatch::reports))
+        List<List<StationReport>> uncommitted = batches.stream()
+                .map(SentBatch::reports)
                 .map(reports -> reports.stream()
                         .map(report -> report.withWatermark(null))
                         .toList())

@@ -22,9 +22,6 @@ public interface LeaderChannel {
 
     EventLoop getLoop();
 
-    /** Returns the cluster's format level, or the oldest one without a leader. Call it on the event loop. */
-    int getFormatLevel();
-
     /** Drops {@code message} if there is no leader. Call it on the event loop. */
     void sendToLeader(GatewayToReplica message);
 
@@ -33,10 +30,6 @@ public interface LeaderChannel {
      * {@code key}. Call it on the event loop.
      */
     void runAfterCommit(String key, Runnable task);
-
-    /** Returns a lower bound on the log time at {@code monotonicTimeNs}, or null without a leader. Call it on the event loop. */
-    @Nullable
-    Long toLogTimeMs(long monotonicTimeNs);
 
     /** Returns the leader's clock, or null unless the gateway has a leader and its catalog. Call it on the event loop. */
     @Nullable

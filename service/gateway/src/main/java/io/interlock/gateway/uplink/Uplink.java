@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.format.FormatConverter;
-import io.interlock.core.format.FormatLevel;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;
@@ -137,11 +136,6 @@ public final class Uplink implements LeaderChannel {
     }
 
     @Override
-    public int getFormatLevel() {
-        return leader == null ? FormatLevel.OLDEST : leader.formatLevel;
-    }
-
-    @Override
     public void sendToLeader(GatewayToReplica message) {
         if (leader != null) {
             leader.connection.sendMessage(message);
@@ -161,11 +155,6 @@ public final class Uplink implements LeaderChannel {
     @Override
     public void runAfterCommit(String key, Runnable task) {
         barriers.putBarrier(key, task);
-    }
-
-    @Override
-    public @Nullable Long toLogTimeMs(long monotonicTimeNs) {
-        return leader == null ? null : leader.clock.toLogTimeMs(monotonicTimeNs);
     }
 
     @Override
@@ -210,7 +199,7 @@ public final class Uplink implements LeaderChannel {
             case Catalog catalog -> onCatalog(sender, catalog);
             case ReplicaToGateway.CatalogChanges changes -> onCatalogChanges(sender, changes);
             case BatchCommitted committed -> {
-                window.removeCommitted(committed.batchId(), committed.unloggedDevices());
+                window.removeCommitted(committed.batchId());
                 setupReporter.handleCommit(committed.batchId());
                 barriers.handleCommit(committed.batchId());
                 lastProgressNs = loop.getMonotonicTimeNs();

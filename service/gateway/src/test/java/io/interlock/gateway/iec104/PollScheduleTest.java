@@ -3,7 +3,6 @@ package io.interlock.gateway.iec104;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.iec104.asdu.Asdu;
 import java.time.ZoneId;
 import java.util.Random;
@@ -56,7 +55,7 @@ class PollScheduleTest {
         }
 
         @Override
-        public ObjectListener.EventTime decodeTimeTag(long timeTag, ZoneId zone) {
+        public Long decodeTimeTag(long timeTag, ZoneId zone) {
             return null;
         }
 

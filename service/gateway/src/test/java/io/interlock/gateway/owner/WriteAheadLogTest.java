@@ -96,8 +96,7 @@ class WriteAheadLogTest {
         return new StreamBatch(
                 RUN_ID,
                 index,
-                List.of(new StreamRecord("A", index, new StreamRecord.SwitchEvent("Q0", Position.OPEN, null, false))),
-                List.of());
+                List.of(new StreamRecord("A", index, new StreamRecord.SwitchEvent("Q0", Position.OPEN, null, false))));
     }
 
     private static List<Long> recoverIndexes(Storage storage) throws IOException {

@@ -2,6 +2,8 @@ package io.interlock.gateway.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.gateway.relay.EventBuffer;
+import io.interlock.gateway.relay.RecentEvents;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Connection;
@@ -32,11 +34,14 @@ class ScadaLinkTest {
 
     @BeforeEach
     void startTransfer() {
-        EventBuffer buffer = new EventBuffer(() -> {});
-        for (int index = 0; index < EVENTS.size(); index++) {
-            buffer.addEntry(new EventBuffer.Entry(parseAsdu(EVENTS.get(index)), index + 1));
-        }
-        link = new ScadaLink(new SimulatedWorld(1).startProcess("g1"), new QueueingConnection(), PARAMETERS, buffer, 0);
+        EventBuffer<RawAsdu> buffer = new EventBuffer<>(() -> {});
+        EVENTS.forEach(event -> buffer.addEvent(parseAsdu(event), true));
+        link = new ScadaLink(
+                new SimulatedWorld(1).startProcess("g1"),
+                new QueueingConnection(),
+                PARAMETERS,
+                buffer,
+                new RecentEvents(0));
         scada = new LinkLayer(LinkLayer.Role.CONTROLLING, PARAMETERS, link::receiveFrame, 0);
         scada.startTransfer(0);
     }

@@ -8,8 +8,7 @@ import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class ChangeStreamTest {
     private static final class IdleSession implements StationSession {
@@ -23,15 +22,10 @@ class ChangeStreamTest {
         public void close(String reason) {}
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 50000", "false,"})
-    void repeatsAnOldWatermarkWithAClockSampleOnlyIfTheGatewayOwnsTheClock(boolean isPrivate, Long expectedSampleMs) {
+    @Test
+    void repeatsAnOldWatermarkWithoutAClockSample() {
         ChangeStream stream = new ChangeStream(
-                new ChangeStream.Header("A", 1, 1, isPrivate, 0),
-                0,
-                new PointImage(List.of()),
-                new IdleSession(),
-                new StreamQueue());
+                new ChangeStream.Header("A", 1, 1), 0, new PointImage(List.of()), new IdleSession(), new StreamQueue());
         List<StationReport> reports = new ArrayList<>();
         stream.advanceWatermark(0, 100);
         stream.drainReports(new LogClock(1, 0, 0), reports);
@@ -40,6 +34,6 @@ class ChangeStreamTest {
         stream.drainReports(new LogClock(2, 50_000, SECONDS.toNanos(8)), reports);
 
         assertThat(reports.getLast().snapshot()).isNull();
-        assertThat(reports.getLast().watermark()).isEqualTo(new Watermark(2, 41_992, 100, expectedSampleMs));
+        assertThat(reports.getLast().watermark()).isEqualTo(new Watermark(2, 41_992, 100, null));
     }
 }

@@ -12,6 +12,9 @@ public final class Cause {
     public static final int DEACTIVATION_CONFIRMATION = 9;
     public static final int ACTIVATION_TERMINATION = 10;
 
+    /** Return information caused by a remote command. */
+    public static final int REMOTE_COMMAND = 11;
+
     /** Answers a general interrogation. The cause, like the qualifier, of group n is greater by n. */
     public static final int INTERROGATED = 20;
 

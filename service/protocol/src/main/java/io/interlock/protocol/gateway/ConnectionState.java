@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param stations the sorted ids of the stations that share the connection; the first identifies the outstation
  * @param timeSinceStartNs the time since STARTDT was confirmed, if {@link Phase#isStarted}
  * @param isDialingSuspended true if a {@link ReplicaToGateway.DialControl} is in effect, and no earlier attempt is outstanding
+ * @param needsGrant true if the gateway has started the connection without a leader, and no grant has adopted it
  * @param ownerConnectionEpoch that of the last connection, if the gateway starts one only as the owner of the stations
  */
 public record ConnectionState(
@@ -18,9 +19,10 @@ public record ConnectionState(
         Phase phase,
         long timeSinceStartNs,
         @SinceLevel(value = 4, omittable = true) boolean isDialingSuspended,
-        @SinceLevel(5) @Nullable Long ownerConnectionEpoch) {
+        @SinceLevel(5) @Nullable Long ownerConnectionEpoch,
+        @SinceLevel(value = 5, omittable = true) boolean needsGrant) {
     public ConnectionState(List<String> stations, boolean isProxied, Phase phase, long timeSinceStartNs) {
-        this(stations, isProxied, phase, timeSinceStartNs, false, null);
+        this(stations, isProxied, phase, timeSinceStartNs, false, null, false);
     }
 
     /** A stage in the life cycle of the connection. */

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.LinkProblemReport.class, name = "linkProblemReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.UnconfirmedEventReport.class, name = "unconfirmedEventReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.HandoverRequest.class, name = "handoverRequest"),
+    @JsonSubTypes.Type(value = GatewayToReplica.BacklogRequest.class, name = "backlogRequest"),
+    @JsonSubTypes.Type(value = GatewayToReplica.LinkTestSuccess.class, name = "linkTestSuccess"),
     @JsonSubTypes.Type(value = GatewayToReplica.StreamUpload.class, name = "streamUpload"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
@@ -142,9 +144,20 @@ public sealed interface GatewayToReplica {
     record StreamUpload(long term, String catalogId, long uploadId, StreamBatch batch, boolean hasEarlierRecords)
             implements GatewayToReplica {}
 
+    /** Asks for the events that each of {@code claims} inherits. The next one follows the {@link ReplicaToGateway.Backlogs}. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record BacklogRequest(List<RelayClaim> claims) implements GatewayToReplica {}
+
+    /** Names the record with a {@link StreamRecord.RelayStarted}. */
+    record RelayClaim(String station, long streamId) {}
+
     /** Asks for a {@link ReplicaToGateway.Successor} of each outstation, by its first station, because the gateway is about to stop. */
     @SinceLevel(StreamRecord.FORMAT_LEVEL)
     record HandoverRequest(List<String> stations) implements GatewayToReplica {}
+
+    /** Answers a {@link ReplicaToGateway.LinkTest}. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record LinkTestSuccess(String station) implements GatewayToReplica {}
 
     /**
      * The state of the link between the sending gateway and a station.

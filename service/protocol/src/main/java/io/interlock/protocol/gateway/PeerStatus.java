@@ -8,4 +8,4 @@ import java.util.List;
  * @param activeStations the first of the {@link ConnectionState#stations} of each single active connection on which the sender
  *     receives data. It is empty unless the sender has a leader, and can therefore carry commands
  */
-public record PeerStatus(List<String> activeStations) implements GatewayToGateway {}
+public record PeerStatus(List<String> activeStations) {}

@@ -9,6 +9,7 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.api.telemetry.RelayedEvent;
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.SinceLevel;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Grants.class, name = "grants"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.Backlogs.class, name = "backlogs"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Successor.class, name = "successor"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.LinkTest.class, name = "linkTest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.StreamCommitted.class, name = "streamCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ActiveAlarms.class, name = "activeAlarms"),
@@ -113,17 +116,31 @@ public sealed interface ReplicaToGateway {
     @SinceLevel(StreamRecord.FORMAT_LEVEL)
     record Grants(long incarnation, List<Grant> grants) implements ReplicaToGateway {}
 
-    /** The owner of {@code station} from the network version {@code epoch} on, and the values that it must not believe. */
+    /**
+     * The owner of {@code station} from the network version {@code epoch} on, and the values that it must not believe.
+     *
+     * @param unreportedMs for how long no owner had reported the station when this was created
+     */
     record Grant(
             String station,
             String gateway,
             long epoch,
+            long unreportedMs,
             List<StreamRecord.Contradiction> contradictions,
-            StreamRecord.@Nullable Handover handover) {}
+            StreamRecord.@Nullable Handover handover) {
+        public Grant withContradictions(List<StreamRecord.Contradiction> newContradictions) {
+            return new Grant(station, gateway, epoch, unreportedMs, newContradictions, handover);
+        }
+    }
 
-    /** Names a gateway whose connection to the outstation of {@code station} was open, and not started, before this was sent. */
+    /** Names a gateway whose connection to the outstation of {@code station} was open, and not activated, before {@code logTimeMs}. */
     @SinceLevel(StreamRecord.FORMAT_LEVEL)
-    record Successor(String station, String gateway, long connectionEpoch) implements ReplicaToGateway {}
+    record Successor(String station, String gateway, long connectionEpoch, long logTimeMs)
+            implements ReplicaToGateway {}
+
+    /** Asks a standby for a {@link GatewayToReplica.LinkTestSuccess}, if the outstation of {@code station} answers it promptly. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record LinkTest(String station) implements ReplicaToGateway {}
 
     /**
      * Acknowledges a {@link GatewayToReplica.StreamUpload}.
@@ -134,6 +151,17 @@ public sealed interface ReplicaToGateway {
     @SinceLevel(StreamRecord.FORMAT_LEVEL)
     record StreamCommitted(long uploadId, List<String> incompleteStations, List<StreamBatch.Mark> replacedStreams)
             implements ReplicaToGateway {}
+
+    /** Answers a {@link GatewayToReplica.BacklogRequest}. It omits the claims that are not committed, or that did not fit. */
+    @SinceLevel(StreamRecord.FORMAT_LEVEL)
+    record Backlogs(List<Backlog> backlogs) implements ReplicaToGateway {}
+
+    /**
+     * The events that earlier connections have left for the SCADA, oldest first.
+     *
+     * @param hasBroadcastFailed true if the previous one wrote a {@link StreamRecord.BroadcastFailure}
+     */
+    record Backlog(GatewayToReplica.RelayClaim claim, List<RelayedEvent> events, boolean hasBroadcastFailed) {}
 
     /** Requests a report with a snapshot of each station. The gateway answers from memory, if its link is up. */
     record SnapshotRequest(List<String> stations) implements ReplicaToGateway {}

@@ -1,10 +1,12 @@
 package io.interlock.replica.field;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.ConnectionState.Phase;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class ActiveGatewaySelector {
     /** The time that a gateway gets to start before another one is tried. */
     private static final long START_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
+
+    private static final long LINK_TEST_INTERVAL_NS = MILLISECONDS.toNanos(500);
+
+    /** A silent gateway is replaced this long before its readings expire, so that a quarantine of 1 s ends within 3 s of its failure. */
+    private static final long SILENT_GATEWAY_MARGIN_MS = 300;
 
     /** The time after the start of its successor for which a replaced connection may finish a command. */
     private static final long COMMAND_GRACE_PERIOD_NS = SECONDS.toNanos(1);
@@ -40,6 +47,10 @@ final class ActiveGatewaySelector {
     private boolean isProxied;
 
     private @Nullable Timestamp pendingStart;
+    private @Nullable Timestamp pendingLinkTest;
+
+    /** Until when a silent owner may finish a command, after the outstation has answered the standby. */
+    private @Nullable Long commandGraceEndNs;
 
     /** The standby at the time when the outstation ended the active connection, until it is known to have survived. */
     private @Nullable Timestamp suspectedEviction;
@@ -58,7 +69,8 @@ final class ActiveGatewaySelector {
 
     /** The leader's state and its connections to the gateways. */
     interface Environment {
-        boolean isStationFresh(String station);
+        /** Returns whether the readings of {@code station} stay fresh for at least {@code marginMs}. */
+        boolean isStationFresh(String station, long marginMs);
 
         boolean isGatewayResponsive(String gateway);
 
@@ -76,6 +88,13 @@ final class ActiveGatewaySelector {
 
         void withdrawForeignMaster(String station);
 
+        /** Returns false for a gateway of one release while the station belongs to those of another. */
+        boolean mayActivateGateway(String gateway, String station);
+
+        boolean hasFailedDisk(String gateway);
+
+        void sendLinkTest(String gateway, String station);
+
         void sendActivation(String gateway, String station, boolean isActive);
 
         boolean canSuspendDialing();
@@ -89,7 +108,9 @@ final class ActiveGatewaySelector {
         final String gateway;
         final Phase phase;
         final long startNs;
+        boolean usesGrants;
         boolean isDeactivationSent;
+        boolean needsGrant;
 
         /** True if the gateway is about to close this connection, because a deactivation is on its way. */
         boolean isClosing;
@@ -118,6 +139,8 @@ final class ActiveGatewaySelector {
         Phase phase = state.phase();
         Member member = new Member(gateway, phase, nowNs - state.timeSinceStartNs(), state.isDialingSuspended());
         Member previous = membersByGateway.put(gateway, member);
+        member.needsGrant = state.needsGrant();
+        member.usesGrants = state.ownerConnectionEpoch() != null;
         member.isClosing = previous != null && previous.isClosing && phase.isStarted();
         recordSocketEvidence(previous, member, nowNs);
 
@@ -176,17 +199,39 @@ final class ActiveGatewaySelector {
 
     /** Sends the activations that are due. Call it after each change, and several times a second. */
     void updateSelection(long nowNs) {
-        updateSelection(false, nowNs);
+        updateSelection(false, null, nowNs);
+    }
+
+    /** Returns true if {@link #updateSelection} does nothing until a connection changes, or a gateway is silent or slow. */
+    boolean isSettled() {
+        Member active = findActiveMember();
+        return active != null
+                && active.phase == Phase.ACTIVE
+                && !active.isClosing
+                && pendingStart == null
+                && suspectedEviction == null
+                && !socketEvictions.hasEvidence()
+                && !hasForeignMaster()
+                && membersByGateway.values().stream()
+                        .allMatch(member -> member.equals(active) || member.isDeactivationSent);
     }
 
     /** Activates a standby, despite any backoff if {@code isOpening}, and returns since when a gateway is starting, if one is. */
     @Nullable
     Long startForCommand(boolean isOpening, long nowNs) {
-        updateSelection(isOpening, nowNs);
-        return pendingStart == null ? null : pendingStart.timeNs();
+        updateSelection(isOpening, null, nowNs);
+        Timestamp latest = pendingLinkTest == null ? pendingStart : pendingLinkTest;
+        return latest == null ? null : latest.timeNs();
     }
 
-    private void updateSelection(boolean isUrgent, long nowNs) {
+    /** Activates the standby {@code gateway}, whose outstation has answered a test, if that is still due. */
+    void applyLinkTestSuccess(String gateway, long nowNs) {
+        if (isAbout(pendingLinkTest, gateway)) {
+            updateSelection(true, gateway, nowNs);
+        }
+    }
+
+    private void updateSelection(boolean isUrgent, @Nullable String testedGateway, long nowNs) {
         updateDialing(nowNs);
         if (suspectedEviction != null && nowNs - suspectedEviction.timeNs() >= SURVIVAL_PERIOD_NS) {
             countEviction(nowNs);
@@ -199,8 +244,14 @@ final class ActiveGatewaySelector {
             // A replaced connection is no successor, and a deactivated gateway discards its buffered events.
             if (!active.isClosing) {
                 deactivateOthers(active, nowNs);
+                if (active.needsGrant) {
+                    active.needsGrant = false;
+                    environment.sendActivation(active.gateway, stations.getFirst(), true);
+                }
             }
             backoffEndNs = null;
+            pendingLinkTest = null;
+            commandGraceEndNs = null;
             isAcceptedByStation = true;
             if (nowNs - active.startNs > EVICTION_WINDOW_NS && hasForeignMaster()) {
                 stations.forEach(environment::withdrawForeignMaster);
@@ -208,10 +259,36 @@ final class ActiveGatewaySelector {
             return;
         }
         Member standby = findStandbyMember();
-        if (standby != null && (isUrgent || !isBackingOff(nowNs)) && !isAwaitingGateway(standby)) {
+        if (standby == null || (!isUrgent && isBackingOff(nowNs)) || isAwaitingGateway(standby)) {
+            return;
+        }
+        if (!needsLinkTest(standby) || (standby.gateway.equals(testedGateway) && !tryAwaitCommand(nowNs))) {
+            commandGraceEndNs = null;
+            pendingLinkTest = null;
             pendingStart = new Timestamp(standby.gateway, nowNs);
             environment.sendActivation(standby.gateway, stations.getFirst(), true);
+        } else if (pendingLinkTest == null || nowNs - pendingLinkTest.timeNs() >= LINK_TEST_INTERVAL_NS) {
+            pendingLinkTest = new Timestamp(standby.gateway, nowNs);
+            environment.sendLinkTest(standby.gateway, stations.getFirst());
         }
+    }
+
+    /** A command is bound to the owner's connection, which a grant closes, and which may work again as soon as the standby's does. */
+    private boolean tryAwaitCommand(long nowNs) {
+        if (stations.stream().noneMatch(environment::hasDispatchedPermit)) {
+            return false;
+        }
+        commandGraceEndNs = requireNonNullElse(commandGraceEndNs, nowNs + LINK_TEST_INTERVAL_NS);
+        return nowNs - commandGraceEndNs < 0;
+    }
+
+    /** A grant closes the owner's connection and starts a quarantine, which gains nothing if the outstation is slow for both. */
+    private boolean needsLinkTest(Member standby) {
+        return standby.usesGrants
+                && membersByGateway.values().stream()
+                        .anyMatch(member -> (member.phase == Phase.SILENT || member.phase == Phase.STARTING)
+                                && environment.isGatewayResponsive(member.gateway)
+                                && !hasSlowerUplink(member));
     }
 
     /** The connected gateway is suspended too, so that it does not evict its successor if it loses the replicas. */
@@ -252,10 +329,10 @@ final class ActiveGatewaySelector {
 
     /** A stale station whose data still flows has a busy link, which a takeover would only load further, unless the delay is in the gateway's uplink. */
     private boolean hasFailed(Member active) {
-        return (active.phase == Phase.SILENT
-                        || !environment.isGatewayResponsive(active.gateway)
-                        || hasSlowerUplink(active))
-                && stations.stream().noneMatch(environment::isStationFresh);
+        boolean isResponsive = environment.isGatewayResponsive(active.gateway);
+        long marginMs = isResponsive || !active.usesGrants ? 0 : SILENT_GATEWAY_MARGIN_MS;
+        return (active.phase == Phase.SILENT || !isResponsive || hasSlowerUplink(active))
+                && stations.stream().noneMatch(station -> environment.isStationFresh(station, marginMs));
     }
 
     private boolean hasSlowerUplink(Member member) {
@@ -334,14 +411,19 @@ final class ActiveGatewaySelector {
 
     private @Nullable Member findStandbyMember() {
         return membersByGateway.values().stream()
-                .filter(member -> member.phase == Phase.STANDBY && environment.isGatewayResponsive(member.gateway))
-                .findFirst()
+                .filter(member -> member.phase == Phase.STANDBY
+                        && environment.isGatewayResponsive(member.gateway)
+                        && environment.mayActivateGateway(member.gateway, stations.getFirst()))
+                .min(Comparator.comparing(member -> environment.hasFailedDisk(member.gateway)))
                 .orElse(null);
     }
 
     private void clearTimestamps(String gateway) {
         if (isAbout(pendingStart, gateway)) {
             pendingStart = null;
+        }
+        if (isAbout(pendingLinkTest, gateway)) {
+            pendingLinkTest = null;
         }
         if (isAbout(suspectedEviction, gateway)) {
             suspectedEviction = null;

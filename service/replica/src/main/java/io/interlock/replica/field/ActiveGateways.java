@@ -3,6 +3,7 @@ package io.interlock.replica.field;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.IdIndex;
@@ -16,9 +17,11 @@ import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ActiveGatewaySelector}s of one term, and their connection to the leader's state and gateways. */
@@ -32,6 +35,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final StationOwners owners;
 
     private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
+    private final Set<ActiveGatewaySelector> unsettledSelectors = new LinkedHashSet<>();
     private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
     private final Map<Recipient, List<String>> unsentStations = new LinkedHashMap<>();
@@ -80,13 +84,23 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
             ActiveGatewaySelector selector = getOrCreateSelector(connection.stations());
             selector.applyState(gateway, connection, nowNs);
             selector.updateSelection(nowNs);
+            unsettledSelectors.add(selector);
         }
         flushActivations();
+    }
+
+    void applyLinkTestSuccess(String gateway, String station) {
+        ActiveGatewaySelector selector = selectorsByStation.get(station);
+        if (selector != null) {
+            selector.applyLinkTestSuccess(gateway, loop.getMonotonicTimeNs());
+            flushActivations();
+        }
     }
 
     void removeGateway(String gateway) {
         contactsByGateway.remove(gateway);
         selectors.forEach(selector -> selector.removeGateway(gateway));
+        unsettledSelectors.addAll(selectors);
         updateSelections();
     }
 
@@ -94,7 +108,12 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         long nowNs = loop.getMonotonicTimeNs();
         contactsByGateway.replaceAll((gateway, contact) ->
                 contact.session().isResponsive() ? contact : new Contact(contact.session(), nowNs));
-        selectors.forEach(selector -> selector.updateSelection(nowNs));
+        if (sessionByGateway.values().stream()
+                .anyMatch(session -> !session.isResponsive() || session.hasSlowUplink())) {
+            unsettledSelectors.addAll(selectors);
+        }
+        unsettledSelectors.forEach(selector -> selector.updateSelection(nowNs));
+        unsettledSelectors.removeIf(ActiveGatewaySelector::isSettled);
         flushActivations();
     }
 
@@ -104,9 +123,11 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     @Override
-    public boolean isStationFresh(String station) {
+    public boolean isStationFresh(String station, long marginMs) {
         StationLink link = findLink(station);
-        return link != null && link.status() == StationLink.Status.FRESH;
+        return link != null
+                && link.status() == StationLink.Status.FRESH
+                && requireNonNull(link.ageMs()) + marginMs <= StationLink.MAX_AGE_MS;
     }
 
     @Override
@@ -169,6 +190,22 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     @Override
+    public boolean mayActivateGateway(String gateway, String station) {
+        return OldGateways.mayActivateGateway(sequencer.getSpeculativeState(), sessionByGateway, gateway, station);
+    }
+
+    @Override
+    public boolean hasFailedDisk(String gateway) {
+        Alarm alarm = sequencer.getSpeculativeState().findAlarm(AlarmCode.GATEWAY_DISK_FAILED, Alarm.NO_STATION);
+        return alarm != null && alarm.elements().contains(gateway);
+    }
+
+    @Override
+    public void sendLinkTest(String gateway, String station) {
+        requireNonNull(sessionByGateway.get(gateway)).sendMessage(new ReplicaToGateway.LinkTest(station));
+    }
+
+    @Override
     public void sendActivation(String gateway, String station, boolean isActive) {
         unsentStations
                 .computeIfAbsent(new Recipient(gateway, isActive), recipient -> new ArrayList<>())
@@ -201,7 +238,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         ActiveGatewaySelector selector = selectorsByStation.get(station);
         Long activationNs = selector == null ? null : selector.startForCommand(isOpening, nowNs);
         flushActivations();
-        if (isStationFresh(station)) {
+        if (isStationFresh(station, 0)) {
             return nowNs;
         }
         return activationNs == null ? abandonTimesNsByStation.get(station) : activationNs;

@@ -2,6 +2,8 @@ package io.interlock.replica.field;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.telemetry.RelayedEvent;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.EventLog;
@@ -127,6 +129,21 @@ final class EventLogStore {
             }
         }
         subscribersByGateway.values().forEach(this::sendChanges);
+    }
+
+    /** Empties the log of {@code station}, and returns its events as the records that fill the buffer of the first owner. */
+    List<StreamRecord> drainRelayRecords(String station) {
+        EventLog log = logsByStation.get(station);
+        if (log == null) {
+            return List.of();
+        }
+        // The second octet of an ASDU has the number of its objects.
+        List<StreamRecord> records = log.createUpdate(0).asdus().stream()
+                .map(asdu ->
+                        new StreamRecord(station, 0, new StreamRecord.Relay(new RelayedEvent(asdu, asdu[1] & 0x7F))))
+                .toList();
+        log.discardEvents();
+        return records;
     }
 
     void removeGateway(String gateway) {

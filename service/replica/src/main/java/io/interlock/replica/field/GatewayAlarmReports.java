@@ -42,7 +42,8 @@ final class GatewayAlarmReports {
                     condition.alarmId() != null && (alarm == null || !alarm.id().equals(condition.alarmId()));
             if (isCleared
                     || !code.isReportedByGateway()
-                    || state.getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
+                    || (state.getModel().getStations().findIndex(station) == IdIndex.ABSENT
+                            && !station.equals(Alarm.NO_STATION))) {
                 continue;
             }
             if (alarm == null || !unreported.remove(alarm) || !alarm.points().containsAll(condition.points())) {

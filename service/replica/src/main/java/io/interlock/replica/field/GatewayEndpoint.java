@@ -165,7 +165,7 @@ public final class GatewayEndpoint {
                 new StationDiagnoses(sequencer, sessionByGateway.values()),
                 activeGateways,
                 requireNonNull(proxyRequests),
-                new EventLogStore(sessionByGateway.values()));
+                activeGateways.getOwners().getEventLogs());
         initializeSessions(sessionByGateway.values());
     }
 
@@ -208,6 +208,12 @@ public final class GatewayEndpoint {
                 || !leadership.catalog().describesState(context.committed().getSummary())) {
             leadership = leadership.withCatalog(getCurrentCatalog());
             sessionByGateway.values().forEach(this::sendHeartbeat);
+            // A task of its own, because it decides an entry.
+            context.getLoop().execute(() -> {
+                if (leadership != null) {
+                    leadership.activeGateways().getOwners().grantAddedStations();
+                }
+            });
         }
         if (!commands.isEmpty()) {
             GatewaySession.broadcastMessages(sessionByGateway.values(), commands);
@@ -276,6 +282,10 @@ public final class GatewayEndpoint {
     private void handleLeaderMessage(
             Leadership leader, GatewaySession session, GatewayToReplica message, int frameBytes) {
         String gateway = session.getGatewayId();
+        if (OldGateways.isRejected(leader.sequencer().getSpeculativeState(), session)) {
+            OldGateways.answerRejectedGateway(session, message);
+            return;
+        }
         leader.diagnoses().replayUnconfirmedEvents(session);
         switch (message) {
             case GatewayToReplica.KeepAlive ignored -> {}
@@ -296,8 +306,12 @@ public final class GatewayEndpoint {
                     leader.activeGateways().getOwners().submitUpload(session, upload, frameBytes);
                 }
             }
+            case GatewayToReplica.BacklogRequest request ->
+                RelayBacklogs.answerRequest(leader.sequencer(), session, request);
             case GatewayToReplica.HandoverRequest request ->
                 leader.activeGateways().getOwners().sendSuccessors(session, request);
+            case GatewayToReplica.LinkTestSuccess success ->
+                leader.activeGateways().applyLinkTestSuccess(gateway, success.station());
             case GatewayToReplica.AlarmReport report -> handleAlarmReport(leader.sequencer(), session, report);
             case GatewayToReplica.SetupReport report ->
                 CommissioningReports.submitSetups(leader.sequencer(), gateway, report);
@@ -527,7 +541,9 @@ public final class GatewayEndpoint {
                     clock.term(),
                     context.committed().getSummary().incarnation(),
                     clock.getTimeMs(context.getLoop().getMonotonicTimeNs()),
-                    leadership.catalog().getCatalogId()));
+                    OldGateways.isRejected(leadership.sequencer().getSpeculativeState(), session)
+                            ? OldGateways.REJECTION_CATALOG.catalogId()
+                            : leadership.catalog().getCatalogId()));
         }
     }
 }

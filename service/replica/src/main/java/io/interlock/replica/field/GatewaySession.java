@@ -153,8 +153,12 @@ final class GatewaySession {
         return MILLISECONDS.toNanos(Math.clamp(lastRoundTripMs, 0, SLOW_ROUND_TRIP_MS));
     }
 
+    boolean hasSlowUplink() {
+        return slowRoundTripCount >= MIN_SLOW_ROUND_TRIPS;
+    }
+
     boolean hasSlowerUplink(GatewaySession other) {
-        return slowRoundTripCount >= MIN_SLOW_ROUND_TRIPS && other.lastRoundTripMs < SLOW_ROUND_TRIP_MS / 2;
+        return hasSlowUplink() && other.lastRoundTripMs < SLOW_ROUND_TRIP_MS / 2;
     }
 
     boolean isReading() {

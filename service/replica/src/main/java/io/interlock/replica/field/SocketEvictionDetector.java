@@ -55,6 +55,10 @@ final class SocketEvictionDetector {
         lastTransition = null;
     }
 
+    boolean hasEvidence() {
+        return coincidenceCount > 0;
+    }
+
     boolean isSuspected() {
         return coincidenceCount >= SUSPECTED_COUNT;
     }

@@ -2,6 +2,9 @@ package io.interlock.replica.field;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
+import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
@@ -13,15 +16,18 @@ import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Logs, for one term, the grants of stations and the streams of their owners. It holds no field data. */
+/** Logs, for one term, the grants of stations and the streams of their owners. */
 final class StationOwners {
+    private static final long CONVERSION_RUN_ID = 0;
+
     private final Sequencer sequencer;
+    private final EventLogStore eventLogs;
     private final Map<String, GatewaySession> sessionByGateway;
 
     /** By gateway, the session that has been sent all grants. */
@@ -33,14 +39,20 @@ final class StationOwners {
     StationOwners(Sequencer sequencer, Map<String, GatewaySession> sessionByGateway) {
         this.sequencer = sequencer;
         this.sessionByGateway = sessionByGateway;
+        eventLogs = new EventLogStore(sessionByGateway.values());
+    }
+
+    EventLogStore getEventLogs() {
+        return eventLogs;
     }
 
     void recordConnection(String gateway, ConnectionState connection) {
         connectionsByGateway
-                .computeIfAbsent(gateway, absent -> new HashMap<>())
+                .computeIfAbsent(gateway, absent -> new LinkedHashMap<>())
                 .compute(
                         connection.stations().getFirst(),
                         (station, previous) -> connection.ownerConnectionEpoch() == null ? null : connection);
+        grantAddedStations(gateway, connection);
     }
 
     /** Returns all stations of those outstations, named by {@code firstStations}, for which {@code gateway} needs a grant. */
@@ -50,6 +62,33 @@ final class StationOwners {
                 .flatMap(station -> Stream.ofNullable(connections.get(station)))
                 .flatMap(connection -> connection.stations().stream())
                 .toList();
+    }
+
+    /** Grants each station without an owner to that of the others on its started connection. Call it after a model update. */
+    void grantAddedStations() {
+        connectionsByGateway.forEach((gateway, connections) ->
+                connections.values().forEach(connection -> grantAddedStations(gateway, connection)));
+    }
+
+    private void grantAddedStations(String gateway, ConnectionState connection) {
+        if (connection.stations().size() == 1
+                || !connection.phase().isStarted()
+                || connection.ownerConnectionEpoch() == null) {
+            return;
+        }
+        InterlockState state = sequencer.getSpeculativeState();
+        List<String> added = connection.stations().stream()
+                .filter(station -> state.getModel().getStations().findIndex(station) != IdIndex.ABSENT
+                        && state.getOwnership().findOwner(station) == null)
+                .toList();
+        if (!added.isEmpty()
+                && connection.stations().stream()
+                        .flatMap(station ->
+                                Stream.ofNullable(state.getOwnership().findOwner(station)))
+                        .anyMatch(owner -> owner.gateway().equals(gateway))) {
+            sequencer.submitReport(new EntryContent.GrantOwner(gateway, added));
+            broadcastGrants(added);
+        }
     }
 
     void sendSuccessors(GatewaySession owner, GatewayToReplica.HandoverRequest request) {
@@ -63,7 +102,10 @@ final class StationOwners {
                         && connection != null
                         && connection.phase() == ConnectionState.Phase.STANDBY) {
                     owner.sendMessage(new ReplicaToGateway.Successor(
-                            station, session.getGatewayId(), requireNonNull(connection.ownerConnectionEpoch())));
+                            station,
+                            session.getGatewayId(),
+                            requireNonNull(connection.ownerConnectionEpoch()),
+                            sequencer.getSpeculativeState().getLogTimeMs()));
                     break;
                 }
             }
@@ -85,6 +127,7 @@ final class StationOwners {
         List<String> granted = modeled.stream()
                 .filter(station -> !isHandedOverTo(gateway, station))
                 .toList();
+        granted.forEach(station -> convertEventLog(gateway, station));
         if (!granted.isEmpty()) {
             sequencer.submitReport(new EntryContent.GrantOwner(gateway, granted));
         }
@@ -109,19 +152,28 @@ final class StationOwners {
         }
         session.addUncommittedBatch(frameBytes);
         sequencer.submitInput(decider -> decider.decideStreams(gateway, upload.batch(), upload.catalogId()));
-        List<String> handedOver = upload.batch().records().stream()
-                .filter(record -> record.content() instanceof StreamRecord.Handover)
-                .map(StreamRecord::station)
-                .toList();
-        if (!handedOver.isEmpty()) {
-            broadcastGrants(handedOver);
-        }
         InterlockState state = sequencer.getSpeculativeState();
+        List<String> changedGrants = StreamFilter.listChangedGrants(state, gateway, upload.batch());
+        if (!changedGrants.isEmpty()) {
+            broadcastGrants(changedGrants);
+        }
         var committed = new ReplicaToGateway.StreamCommitted(
                 upload.uploadId(),
                 StreamFilter.listIncompleteStations(state, gateway, upload.batch()),
                 StreamFilter.listReplacedStreams(state, gateway, upload.batch()));
         sequencer.runAfterCommit(() -> session.acknowledgeBatch(committed, frameBytes));
+    }
+
+    /** Logs the events that gateways of release 4.0.0 have buffered for the SCADA, if {@code station} has never had an owner. */
+    private void convertEventLog(String gateway, String station) {
+        OwnershipTable ownership = sequencer.getSpeculativeState().getOwnership();
+        List<StreamRecord> records =
+                ownership.findOwner(station) == null ? eventLogs.drainRelayRecords(station) : List.of();
+        if (!records.isEmpty()) {
+            StreamBatch batch =
+                    new StreamBatch(CONVERSION_RUN_ID, ownership.getRecordCount(CONVERSION_RUN_ID), records);
+            sequencer.submitInput(decider -> decider.decideStreams(gateway, batch, ""));
+        }
     }
 
     private boolean isHandedOverTo(String gateway, String station) {
@@ -145,8 +197,18 @@ final class StationOwners {
                                 owner.station(),
                                 owner.gateway(),
                                 owner.epoch(),
+                                computeUnreportedMs(owner.station()),
                                 owner.contradictions(),
                                 owner.handover()))
                         .toList());
+    }
+
+    private long computeUnreportedMs(String station) {
+        InterlockState state = sequencer.getSpeculativeState();
+        Watermark watermark = state.getTables()
+                .stations()
+                .getStream(state.requireStation(station))
+                .watermark();
+        return watermark == null ? StationLink.MAX_AGE_MS : state.getLogTimeMs() - watermark.logTimeMs();
     }
 }

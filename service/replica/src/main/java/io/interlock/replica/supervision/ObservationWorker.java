@@ -42,7 +42,7 @@ final class ObservationWorker {
         if (hasFailed || backlogBytes.get() > MAX_BACKLOG_BYTES) {
             return false;
         }
-        if (!ShadowObserver.mayReportMovement(applied.entry())) {
+        if (!ShadowObserver.mayReportMovement(applied)) {
             return true;
         }
         PendingEntry pending = new PendingEntry(applied, entryBytes + VERSION_BYTES);

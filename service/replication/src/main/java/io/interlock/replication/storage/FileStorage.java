@@ -29,7 +29,7 @@ public final class FileStorage implements Storage {
         FileChannel channel = openChannel(LOCK_FILE);
         if (!tryLock(channel)) {
             channel.close();
-            throw new IOException("directory " + directory + " is in use by another replica");
+            throw new DirectoryInUseException(directory);
         }
         return channel;
     }

@@ -97,6 +97,7 @@ public final class GatewayBenchmark implements Callable<Integer> {
             GatewayProcess.start(new GatewayConfiguration(
                     GATEWAY.id(),
                     directory,
+                    directory.resolve("data"),
                     gatewayAddress,
                     Map.of(LEADER.id(), leaderAddress),
                     null,

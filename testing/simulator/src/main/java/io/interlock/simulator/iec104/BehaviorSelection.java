@@ -38,7 +38,7 @@ public record BehaviorSelection(List<String> items) {
         Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
         Set<OutstationBehavior> variants = EnumSet.complementOf(COMMAND_BEHAVIORS);
         // Another variant would change the behaviors of every station in each seeded run.
-        variants.removeAll(EnumSet.of(OutstationBehavior.REPEATED_REPLIES, OutstationBehavior.LAGGING_IMAGE));
+        variants.removeAll(EnumSet.range(OutstationBehavior.REPEATED_REPLIES, OutstationBehavior.RETURN_INFORMATION));
         for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, variants)) {
             group.stream().skip(index % (group.size() + 1)).findFirst().ifPresent(behaviors::add);
         }

@@ -189,8 +189,8 @@ final class CommandResponder {
         if (operationsById.size() > MAX_UNTERMINATED_OPERATIONS) {
             operationsById.pollFirstEntry();
         }
+        operatingDevicesById.put(operationId, point.point());
         if (behaviors.contains(OutstationBehavior.HIDDEN_TRAVEL)) {
-            operatingDevicesById.put(operationId, point.point());
             station.getLoop().schedule(EARLY_TERMINATION_DELAY_NS, () -> terminateOperation(operationId, false));
         }
         station.operateDevice(

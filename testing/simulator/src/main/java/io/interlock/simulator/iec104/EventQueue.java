@@ -2,13 +2,15 @@ package io.interlock.simulator.iec104;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The events that a station has not sent, and those that it has sent without an acknowledgement. */
 final class EventQueue {
     private static final int MAX_UNSENT_ASDUS = 100;
 
     private final Deque<byte[]> unsentAsdus = new ArrayDeque<>();
-    private final Deque<SentEvent> sentEvents = new ArrayDeque<>();
+    private final Map<MasterConnection, Deque<SentEvent>> sentEventsByConnection = new HashMap<>();
     private boolean hasLostEvents;
 
     private record SentEvent(byte[] asdu, long frameIndex) {}
@@ -27,18 +29,22 @@ final class EventQueue {
     }
 
     /** Returns the oldest unsent event, which the caller sends as the I-frame with {@code frameIndex}. */
-    byte[] takeEvent(long frameIndex) {
+    byte[] takeEvent(MasterConnection connection, long frameIndex) {
+        Deque<SentEvent> sentEvents = getSentEvents(connection);
         sentEvents.add(new SentEvent(unsentAsdus.removeFirst(), frameIndex));
         return sentEvents.getLast().asdu();
     }
 
-    void acknowledgeFrames(long frameCount) {
+    void acknowledgeFrames(MasterConnection connection, long frameCount) {
+        Deque<SentEvent> sentEvents = getSentEvents(connection);
         while (!sentEvents.isEmpty() && sentEvents.getFirst().frameIndex() < frameCount) {
             sentEvents.removeFirst();
         }
     }
 
-    void requeueUnacknowledgedEvents() {
+    void requeueUnacknowledgedEvents(MasterConnection connection) {
+        Deque<SentEvent> sentEvents = getSentEvents(connection);
+        sentEventsByConnection.remove(connection);
         while (!sentEvents.isEmpty()) {
             unsentAsdus.addFirst(sentEvents.removeLast().asdu());
         }
@@ -46,7 +52,7 @@ final class EventQueue {
 
     void discardEvents() {
         unsentAsdus.clear();
-        sentEvents.clear();
+        sentEventsByConnection.clear();
         hasLostEvents = true;
     }
 
@@ -57,5 +63,9 @@ final class EventQueue {
 
     void resetLoss() {
         hasLostEvents = false;
+    }
+
+    private Deque<SentEvent> getSentEvents(MasterConnection connection) {
+        return sentEventsByConnection.computeIfAbsent(connection, absent -> new ArrayDeque<>());
     }
 }

@@ -40,6 +40,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
     private final List<byte[]> unacknowledgedResponses = new ArrayList<>();
     private final Cancellable listener;
     private boolean isClosed;
+    private long queuedEventCount;
 
     public Iec104StationDriver(
             Station station,
@@ -62,7 +63,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
                 station.getLoop(),
                 listenAddress,
                 LinkLayer.FRAMING,
-                () -> hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)
+                () -> hasStationWideQueue()
                         ? new MasterConnection(station, this, image, commands, stationEvents, stationCache)
                         : new MasterConnection(station, this, image, commands, new EventQueue(), createCache()));
     }
@@ -97,14 +98,26 @@ public final class Iec104StationDriver implements ProtocolDriver {
 
     @Override
     public boolean flushUpdates() {
-        List<byte[]> events = queuedEvents.drainAsdus(Cause.SPONTANEOUS);
+        sendEvents(Cause.SPONTANEOUS);
+        return !connections.isEmpty();
+    }
+
+    private void sendEvents(int cause) {
+        List<byte[]> events = queuedEvents.drainAsdus(cause);
         List<MasterConnection> activeConnections =
                 connections.stream().filter(MasterConnection::isActive).toList();
-        activeConnections.forEach(connection -> events.forEach(connection::queueEvent));
-        if (activeConnections.isEmpty() && hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+        if (!hasStationWideQueue()) {
+            activeConnections.forEach(connection -> events.forEach(connection::queueEvent));
+        } else if (activeConnections.isEmpty()) {
             events.forEach(stationEvents::addEvent);
+        } else {
+            for (byte[] event : events) {
+                activeConnections
+                        .get((int) (queuedEventCount++ % activeConnections.size()))
+                        .queueEvent(event);
+                activeConnections.forEach(MasterConnection::sendQueuedEvents);
+            }
         }
-        return !connections.isEmpty();
     }
 
     @Override
@@ -126,6 +139,10 @@ public final class Iec104StationDriver implements ProtocolDriver {
         isClosed = true;
         listener.cancel();
         dropLinks(null);
+    }
+
+    boolean hasStationWideQueue() {
+        return OutstationBehavior.hasStationWideQueue(behaviors);
     }
 
     boolean hasBehavior(OutstationBehavior behavior) {
@@ -171,12 +188,21 @@ public final class Iec104StationDriver implements ProtocolDriver {
         if (isNoise && hasBehavior(OutstationBehavior.SLOW_LINK)) {
             return;
         }
-        if (!isNoise && hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+        if (!isNoise && hasStationWideQueue()) {
             stationCache.cacheValue(pointIndex, previousValue, station.getLoop().getMonotonicTimeNs());
         } else if (!isNoise && OutstationBehavior.getCacheAgeMs(behaviors) > 0) {
             connections.forEach(connection -> connection.cacheValue(pointIndex, previousValue));
         }
         image.setValue(pointIndex, value);
+        boolean isCommanded = hasBehavior(OutstationBehavior.RETURN_INFORMATION)
+                && !isNoise
+                && commands.isOperating(station.getPoints().get(pointIndex).id());
+        if (isCommanded) {
+            sendEvents(Cause.SPONTANEOUS);
+        }
         image.addEvent(queuedEvents, pointIndex, createTimeTag());
+        if (isCommanded) {
+            sendEvents(Cause.REMOTE_COMMAND);
+        }
     }
 }

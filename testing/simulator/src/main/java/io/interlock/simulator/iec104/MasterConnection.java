@@ -92,7 +92,7 @@ final class MasterConnection implements ConnectionHandler {
         boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, getTimeNs());
         if (isActive) {
-            events.acknowledgeFrames(link.getAcknowledgedCount());
+            events.acknowledgeFrames(this, link.getAcknowledgedCount());
             sentResponses.headMap(link.getAcknowledgedCount()).clear();
         }
         if (link.isStarted() != wasStarted) {
@@ -126,7 +126,7 @@ final class MasterConnection implements ConnectionHandler {
     /** Stops data transfer without telling the peer. */
     void deactivate() {
         if (isActive) {
-            events.requeueUnacknowledgedEvents();
+            events.requeueUnacknowledgedEvents(this);
             driver.getUnacknowledgedResponses().addAll(sentResponses.values());
             sentResponses.clear();
         }
@@ -147,7 +147,7 @@ final class MasterConnection implements ConnectionHandler {
             driver.getUnacknowledgedResponses().clear();
             repeatedResponses.forEach(this::sendAsdu);
             isOverflowSignaled = false;
-            if (!driver.hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+            if (!driver.hasStationWideQueue()) {
                 // No events were kept for this connection while it was stopped.
                 events.discardEvents();
             }
@@ -170,13 +170,16 @@ final class MasterConnection implements ConnectionHandler {
     }
 
     /** One overflow signal covers all losses up to the next interrogation reply, before which the gateway trusts no reading. */
-    private void sendQueuedEvents() {
-        if (isActive && events.hasLostEvents() && !isOverflowSignaled) {
+    void sendQueuedEvents() {
+        if (isActive
+                && events.hasLostEvents()
+                && !isOverflowSignaled
+                && !driver.hasBehavior(OutstationBehavior.SILENT_OVERFLOW)) {
             isOverflowSignaled = true;
             image.createOverflowEvents(driver.createTimeTag()).forEach(this::sendAsdu);
         }
         while (isActive && link.isWindowOpen() && events.hasUnsentEvent()) {
-            sendAsdu(events.takeEvent(sentAsduCount));
+            sendAsdu(events.takeEvent(this, sentAsduCount));
         }
     }
 

@@ -62,15 +62,35 @@ public enum OutstationBehavior {
      * Replies with its image of 5 s ago, so that replies show a trip after its reclose. With {@link #STATION_WIDE_CACHE},
      * that continues on the next connection.
      */
-    LAGGING_IMAGE;
+    LAGGING_IMAGE,
+    /**
+     * Has one event queue and one cache for all started connections. Each event goes to one of them, and is repeated on another if
+     * that closes without acknowledging it.
+     */
+    SHARED_QUEUE,
+    /** A full event queue overwrites its oldest entry without an overflow signal, as that of lib60870 does. */
+    SILENT_OVERFLOW,
+    /** Gives the events of a commanded movement the cause 11, "return information caused by a remote command". */
+    RETURN_INFORMATION;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {
         Map<String, Object> settings = new TreeMap<>();
         behaviors.forEach(behavior -> settings.putAll(behavior.getRequiredSettings()));
-        settings.put("eventQueue", evictsConnections(behaviors) ? "exclusive" : "perConnection");
+        settings.put("eventQueue", getEventQueue(behaviors));
         settings.put("maxCacheAgeMs", getCacheAgeMs(behaviors));
         return settings;
+    }
+
+    private static String getEventQueue(Set<OutstationBehavior> behaviors) {
+        if (evictsConnections(behaviors)) {
+            return "exclusive";
+        }
+        return behaviors.contains(SHARED_QUEUE) ? "shared" : "perConnection";
+    }
+
+    static boolean hasStationWideQueue(Set<OutstationBehavior> behaviors) {
+        return behaviors.contains(STATION_WIDE_CACHE) || behaviors.contains(SHARED_QUEUE);
     }
 
     static boolean evictsConnections(Set<OutstationBehavior> behaviors) {

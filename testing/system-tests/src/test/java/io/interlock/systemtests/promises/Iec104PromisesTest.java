@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A mixed cluster of real processes: stations A, B and C use IEC 104 over TLS, and T and F the station link. */
 @ExtendWith(ClusterLogReporter.class)
 class Iec104PromisesTest {
+    private static final List<String> STATION_LINKS = List.of("T", "F");
     private static TestCluster cluster;
 
     private final Session operator = cluster.openSession("operator1");
@@ -73,6 +74,7 @@ class Iec104PromisesTest {
     void continuesWhileOneGatewayIsPaused(String gateway) throws InterruptedException {
         cluster.sendSignal(gateway, "STOP");
         try {
+            waitForTakeover(gateway);
             assertStationsStayFreshAndOperable();
         } finally {
             cluster.sendSignal(gateway, "CONT");
@@ -86,6 +88,7 @@ class Iec104PromisesTest {
     void continuesAfterOneGatewayIsKilled(String gateway) throws InterruptedException {
         cluster.getProcess(gateway).kill();
         try {
+            waitForTakeover(gateway);
             assertStationsStayFreshAndOperable();
         } finally {
             cluster.getProcess(gateway).restart();
@@ -99,6 +102,27 @@ class Iec104PromisesTest {
                 directory.getGatewayFile(directory.readDeployment().gateways().getFirst());
         String url = "http://" + Json.read(file, GatewayConfiguration.class).metricsAddress() + "/metrics";
         assertThat(RawHttp.sendRequest("GET", url, "", "").body()).contains("interlock_gateway_linked_stations 5.0");
+    }
+
+    /** The station link needs no takeover. {@code OwnerTakeoverSimulationTest} asserts how long one takes. */
+    private void waitForTakeover(String failedGateway) throws InterruptedException {
+        for (int check = 0; check < 200; check++) {
+            List<StationLink> links = operator.listLinks().join();
+            assertThat(links)
+                    .filteredOn(link -> STATION_LINKS.contains(link.station()))
+                    .map(StationLink::status)
+                    .containsExactly(StationLink.Status.FRESH, StationLink.Status.FRESH);
+            if (links.stream()
+                    .allMatch(link -> link.status() == StationLink.Status.FRESH
+                            && (STATION_LINKS.contains(link.station())
+                                    || (link.activeGateway() != null
+                                            && !link.activeGateway().equals(failedGateway))))) {
+                return;
+            }
+            Thread.sleep(50);
+        }
+        throw new AssertionError("no takeover from " + failedGateway + ": "
+                + operator.listLinks().join());
     }
 
     private void assertStationsStayFreshAndOperable() throws InterruptedException {

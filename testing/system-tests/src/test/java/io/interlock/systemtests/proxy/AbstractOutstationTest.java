@@ -3,6 +3,7 @@ package io.interlock.systemtests.proxy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.MissedEvents;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleModes;
@@ -12,9 +13,11 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.gateway.Gateway;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.protocol.codec.Json;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.systemtests.simulation.CommittedLog;
 import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
@@ -46,8 +49,15 @@ abstract class AbstractOutstationTest {
     final SingleMasterOutstation outstation =
             new SingleMasterOutstation(rtuProcess, rtuProcess.createNetwork(null), RTU_ADDRESS);
     final Map<String, SimulatedProcess> gateways = new HashMap<>();
+    final Map<String, SimulatedStorage> disksByGateway = new HashMap<>();
 
     final CommittedLog log = new CommittedLog(world, group.getInitialSnapshot(), List.of());
+    /** The outstation answers from its current image. A test that gives it a cache raises this. */
+    int maxCacheAgeMs;
+
+    /** What the first quarantine lasts beyond {@link #maxCacheAgeMs}. */
+    int startupDelayMs;
+
     String allowedClient = "127.0.0.1";
     String proxyUser = PROXY_USER;
     String pointList = SingleMasterOutstation.POINT_LIST;
@@ -62,15 +72,17 @@ abstract class AbstractOutstationTest {
         for (String id : List.of("g1", "g2")) {
             Files.writeString(directory.resolve(id + ".json"), """
                     {"pointList": "points.csv", "proxy": {"user": "%s", "allowedClients": ["%s"]},
-                     "stations": [{"station": "A", "address": "%s", "requireVerified": false, %s}]}
+                     "stations": [{"station": "A", "address": "%s", "requireVerified": false, "maxCacheAgeMs": %d, %s}]}
                     """.formatted(
                             proxyUser,
                             allowedClient,
                             RTU_ADDRESS,
+                            maxCacheAgeMs,
                             settings.replace("GATEWAY", id).replace('\'', '"')));
             startGateway(id);
         }
         group.waitUntil("a ready cluster", group::areAllReady);
+        runForMs(maxCacheAgeMs + startupDelayMs);
         waitForBothLinks();
     }
 
@@ -79,10 +91,12 @@ abstract class AbstractOutstationTest {
                 .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
         SimulatedProcess process = world.startProcess(id);
         gateways.put(id, process);
+        SimulatedStorage disk = disksByGateway.computeIfAbsent(id, absent -> new SimulatedStorage(id.hashCode()));
         Gateway.start(
                 new GatewayConfiguration(
                         id,
                         directory,
+                        null,
                         id + ":1",
                         replicas,
                         null,
@@ -90,7 +104,8 @@ abstract class AbstractOutstationTest {
                         null),
                 process,
                 process.createNetwork(new Identity(Identity.Role.GATEWAY, id)),
-                world.createRandom());
+                world.createRandom(),
+                new OwnerPath.Disk(disk, disk.createExecutor(process)));
     }
 
     void waitForBothLinks() {
@@ -111,6 +126,18 @@ abstract class AbstractOutstationTest {
     /** Returns the state after all committed entries. */
     InterlockState getState() {
         return log.getState();
+    }
+
+    /** Returns the frames that the journal lists as missed by the SCADA. */
+    List<String> listMissedEvents() {
+        return log.listChanges(MissedEvents.class).stream()
+                .flatMap(missed -> missed.frames().stream())
+                .toList();
+    }
+
+    /** Leaves the gateway only the leader, to make an event durable. */
+    void failDisk(String gateway) {
+        disksByGateway.get(gateway).failSyncs();
     }
 
     Decision getLastDecision() {

@@ -11,7 +11,7 @@ abstract class AbstractPollingTest extends AbstractOutstationTest {
     @BeforeEach
     void startPollingGateways() throws IOException {
         outstation.evictsConnections = false;
-        startGateways("'singleActiveConnection': false");
+        startGateways("'eventQueue': 'perConnection'");
         runForMs(3_000);
         followed = getLink().activeGateway();
         standby = getStandbyGateway();

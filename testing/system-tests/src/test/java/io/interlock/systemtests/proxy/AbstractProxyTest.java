@@ -33,6 +33,14 @@ abstract class AbstractProxyTest extends AbstractOutstationTest {
     }
 
     LinkEnd connectMaster(String gateway, Identity identity) {
+        LinkEnd master = dialProxy(gateway, identity);
+        runForMs(50);
+        master.startTransfer();
+        runForMs(50);
+        return master;
+    }
+
+    LinkEnd dialProxy(String gateway, Identity identity) {
         LinkEnd master = new LinkEnd(scadaProcess, LinkLayer.Role.CONTROLLING);
         scadaProcess
                 .createNetwork(identity)
@@ -42,9 +50,6 @@ abstract class AbstractProxyTest extends AbstractOutstationTest {
                         new Identity(Identity.Role.GATEWAY, gateway),
                         LinkLayer.FRAMING,
                         master);
-        runForMs(50);
-        master.startTransfer();
-        runForMs(50);
         return master;
     }
 

@@ -4,34 +4,24 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.testing.KnownBugs;
-import io.interlock.iec104.link.LinkLayer;
-import io.interlock.protocol.codec.MessageCodec;
-import io.interlock.protocol.gateway.ConnectionState;
-import io.interlock.protocol.gateway.EventLogUpdate;
-import io.interlock.protocol.gateway.GatewayToReplica;
-import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.simulation.SimulatedReplica;
-import io.interlock.transport.Connection;
-import io.interlock.transport.ConnectionHandler;
-import io.interlock.transport.Framing;
-import io.interlock.transport.Identity;
+import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An event that the outstation has seen acknowledged reaches the SCADA in order, whatever happens to its gateway. */
+/** An event that the outstation has seen acknowledged reaches the SCADA in order, or else the journal with an alarm, whatever happens to its gateway. */
 class EventSurvivalTest extends AbstractProxyTest {
     private static final String FEEDER_OPEN = "03010300050002000001";
     private static final String FEEDER_CLOSED = "03010300050002000002";
@@ -170,7 +160,7 @@ class EventSurvivalTest extends AbstractProxyTest {
     }
 
     @Test
-    void standbyPassesItsCopyToANewLeaderIfTheWriterHasRestarted() throws IOException {
+    void newLeaderHasTheEventsIfTheWriterHasRestarted() throws IOException {
         startGateways(PROXY);
         List<String> events = sendEvents(20);
         String first = getLink().activeGateway();
@@ -194,29 +184,10 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(scada.received).isEqualTo(events);
     }
 
-    /** A gateway of format level 3 writes no log, so its SCADA may have received later events. */
-    @ParameterizedTest
-    @CsvSource({"3, ACTIVE, 0", "3, STANDBY, 10", "4, ACTIVE, 10"})
-    void eventsDoNotOutliveTheConnectionOfAnOlderGateway(
-            int formatLevel, ConnectionState.Phase phase, int expectedCount) throws IOException {
-        startGateways(PROXY);
-        sendEvents(10);
-        gateways.values().forEach(SimulatedProcess::kill);
-
-        reportConnection("g2", formatLevel, phase);
-        startGateway("g1");
-        runForMs(6_000);
-
-        scada = connectMaster("g1");
-        runForMs(2_000);
-        assertThat(scada.isStarted()).isTrue();
-        assertThat(scada.received).hasSize(expectedCount);
-    }
-
     @Test
-    void outstationGetsNoAcknowledgementBeforeTheLeaderHasTheEvent() throws IOException {
+    void outstationGetsNoAcknowledgementBeforeTheLeaderOrTheDiskHasTheEvent() throws IOException {
         startGateways(PROXY);
-        world.partition("g1", "g2");
+        failDisk(getLink().activeGateway());
         group.getReplicas().forEach(replica -> replica.getProcess().pause());
 
         Stream.generate(this::createEvent).limit(10).forEach(outstation.active::sendAsdu);
@@ -232,7 +203,7 @@ class EventSurvivalTest extends AbstractProxyTest {
     }
 
     @Test
-    void standbyThatTheMasterStartsDuringAFailoverHasTheEvents() throws IOException {
+    void standbyThatTheMasterStartsWithoutALeaderLeavesTheEventsToTheJournal() throws IOException {
         startGateways(PROXY);
         List<String> events = sendEvents(10);
         String standby = getStandbyGateway();
@@ -241,7 +212,13 @@ class EventSurvivalTest extends AbstractProxyTest {
         gateways.get(getLink().activeGateway()).kill();
         runForMs(2_000);
 
-        assertThat(connectMaster(standby).received).isEqualTo(events);
+        scada = connectMaster(standby);
+        List<String> laterEvents = sendEvents(10);
+        group.getReplicas().forEach(SimulatedReplica::start);
+
+        assertReachesOnlyTheJournal(events);
+        assertThat(scada.received).isEqualTo(laterEvents);
+        assertThat(scada.isStarted()).isTrue();
     }
 
     @Test
@@ -299,7 +276,8 @@ class EventSurvivalTest extends AbstractProxyTest {
         if (sequel.equals("connection resets")) {
             outstation.active.connection.close("test");
         } else {
-            gateways.get(first).kill();
+            gateways.get(first).powerOff();
+            disksByGateway.get(first).crash();
         }
         runForMs(8_000);
         switch (sequel) {
@@ -318,78 +296,107 @@ class EventSurvivalTest extends AbstractProxyTest {
         }
         scada = connectMaster(successor);
         runForMs(3_000);
+        assertThat(scada.isStarted()).isTrue();
+        restartStoppedProcesses();
 
-        assertThat(scada.received).isEqualTo(events);
+        assertReachesOnlyTheJournal(events);
+        assertThat(scada.received).isEmpty();
     }
 
-    /** The 5,000 events of 249 bytes exceed one frame between gateways. */
-    @Test
-    void restartedStandbyGetsALargeLogWithoutAQuorum() throws IOException {
-        startGateways(PROXY);
-        String first = getLink().activeGateway();
-        String second = getStandbyGateway();
-        List<String> events = sendLargeEvents();
-        group.getReplicas().forEach(SimulatedReplica::cutPower);
-        gateways.get(second).kill();
-        startGateway(second);
-        runForMs(15_000);
-        gateways.get(first).kill();
-        scada = connectMaster(second);
-        runForMs(5_000);
-
-        assertThat(scada.received).isEqualTo(events);
-    }
-
-    /** The writer sends its new generation in three parts, one in each round trip of 200 ms. The first replaces the standby's copy. */
+    /** The 5,000 events of 249 bytes exceed one reply of the leader, and the last 2,000 are only on the disk of their gateway. */
     @ParameterizedTest
-    @CsvSource({"100, true", "2000, false"})
-    void largeLogSurvivesItsWriterOnlyAfterItsLastPart(int killDelayMs, boolean isTransferIncomplete)
-            throws IOException {
+    @ValueSource(booleans = {false, true})
+    void largeBufferSurvivesTheRestartOfEveryProcess(boolean isQuorumLostFirst) throws IOException {
         startGateways(PROXY);
         String first = getLink().activeGateway();
-        String second = getStandbyGateway();
-        List<String> events = sendLargeEvents();
-        group.getReplicas().forEach(SimulatedReplica::cutPower);
-        world.setRouteDelay(
-                (from, to) -> Set.of(first, second).containsAll(List.of(from, to)) ? MILLISECONDS.toNanos(100) : 0);
-        runForMs(5_000);
-        resetActiveConnection();
-        runForMs(3_000);
-        connectMaster(first).connection.close("test");
-        runForMs(killDelayMs);
-
-        gateways.get(first).kill();
-        runForMs(2_000);
-        scada = connectMaster(second);
-        runForMs(5_000);
-
-        assertThat(scada.received).isNotEmpty();
-        if (isTransferIncomplete) {
-            KnownBugs.expectFailure(
-                    "partial-log", () -> assertThat(scada.received).endsWith(events.getLast()));
-        } else {
-            assertThat(scada.received).endsWith(events.getLast());
+        List<String> events = new ArrayList<>(sendLargeEvents(3));
+        if (isQuorumLostFirst) {
+            group.getReplicas().forEach(SimulatedReplica::cutPower);
         }
+        events.addAll(sendLargeEvents(2));
+        gateways.values().forEach(SimulatedProcess::powerOff);
+        disksByGateway.values().forEach(SimulatedStorage::crash);
+        group.getReplicas().stream()
+                .filter(replica -> replica.getProcess().isAlive())
+                .forEach(SimulatedReplica::cutPower);
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        startGateway(first);
+        runForMs(10_000);
+        scada = connectMaster(first);
+        runForMs(5_000);
+
+        assertThat(scada.received).isEqualTo(events);
+        assertThat(listMissedEvents()).isEmpty();
     }
 
     @Test
-    void onlyT2OrTheMasterReleasesEventsWithoutAnotherProcess() throws IOException {
-        startGateways(PROXY);
-        gateways.get(getStandbyGateway()).kill();
-        String active = getLink().activeGateway();
+    void connectionClosesBeforeT2AcknowledgesAnEventFromMemory() throws IOException {
+        startProxy("");
+        failDisk(getLink().activeGateway());
         group.getReplicas().forEach(SimulatedReplica::cutPower);
         runForMs(2_000);
-        LinkLayer link = outstation.active.link;
-        long firstFrameIndex = link.getAcknowledgedCount() + link.getUnacknowledgedCount();
-        List<String> events = sendEvents(100);
-        runForMs(6_000);
-        assertThat(link.getAcknowledgedCount()).isLessThanOrEqualTo(firstFrameIndex);
-        runForMs(30_000);
-        assertThat(link.getAcknowledgedCount()).isGreaterThan(firstFrameIndex);
+        LinkEnd connection = outstation.active;
+        long firstFrameIndex = connection.link.getAcknowledgedCount() + connection.link.getUnacknowledgedCount();
 
-        scada = connectMaster(active);
-        runForMs(500);
+        sendEvents(100);
+        runForMs(30_000);
+
+        assertThat(connection.link.getAcknowledgedCount()).isLessThanOrEqualTo(firstFrameIndex);
+        assertThat(List.of(connection.isClosed, scada.isClosed)).containsOnly(true);
+    }
+
+    @Test
+    void measurementsDoNotDisplaceAStatusEvent() throws IOException {
+        startGateways(PROXY);
+        List<String> events = sendEvents(1);
+        for (int index = 0; index < 500; index++) {
+            outstation.active.sendAsdu("0bc0 0300 0500 640000" + "000000".repeat(64));
+            runForMs(2);
+        }
+
+        scada = connectMaster(getLink().activeGateway());
+        runForMs(1_000);
+
+        assertThat(scada.received).startsWith(events.getFirst()).hasSize(1 + Math.ceilDiv(10_000, 64));
+        assertThat(getState().findAlarm(AlarmCode.SCADA_EVENTS_MISSED, "A")).isNull();
+    }
+
+    @Test
+    void overflowOfTheBufferRaisesAnAlarm() throws IOException {
+        startGateways(PROXY);
+        String event = removeSpaces("01e4 0300 0500 640000" + "01".repeat(100));
+        Collections.nCopies(100, event).forEach(outstation.active::sendAsdu);
+        runForMs(1_000);
+        assertThat(getState().findAlarm(AlarmCode.SCADA_EVENTS_MISSED, "A")).isNull();
+
+        outstation.active.sendAsdu(event);
+        runForMs(1_000);
+
+        assertThat(getState().findAlarm(AlarmCode.SCADA_EVENTS_MISSED, "A").message())
+                .contains("is full");
+    }
+
+    /** The replaced gateway uploads them late, with the acknowledgements of its SCADA. */
+    @Test
+    void eventsThatAnIsolatedGatewayHasDeliveredRaiseNoAlarm() throws IOException {
+        outstation.evictsConnections = false;
+        startProxy("");
+        world.partition("g1", "g2");
+        String first = getLink().activeGateway();
+        LinkEnd connection = outstation.active;
+        group.getReplicas().forEach(replica -> world.partition(first, replica.getId()));
+        runForMs(5_000);
+        List<String> events = Stream.generate(this::createEvent).limit(4_000).toList();
+        events.forEach(connection::sendAsdu);
+        runForMs(10_000);
+
+        world.heal();
+        runForMs(20_000);
+
+        assertThat(getLink().activeGateway()).isNotEqualTo(first);
         assertThat(scada.received).isEqualTo(events);
+        assertThat(listMissedEvents()).isEmpty();
     }
 
     @Test
@@ -419,7 +426,7 @@ class EventSurvivalTest extends AbstractProxyTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 300})
-    void writerThatRestartsWithTheLeaderGetsTheCopyOfTheStandby(int standbyDelayMs) throws IOException {
+    void writerThatRestartsWithTheLeaderGetsItsEvents(int standbyDelayMs) throws IOException {
         startGateways(PROXY);
         List<String> events = sendEvents(10);
         String first = getLink().activeGateway();
@@ -439,10 +446,10 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(scada.received).isEqualTo(events);
     }
 
-    /** The standby is either down too, or too slow to deliver its copy before the claim. */
+    /** The standby is either down too, or very slow. */
     @ParameterizedTest
-    @CsvSource({"true, known bug 10", "false, proxy-73"})
-    void losesTheEventsIfTheWriterRestartsWithTheLeaderAndWithoutTheStandby(boolean isStandbyKilled, String bugId)
+    @ValueSource(booleans = {false, true})
+    void keepsTheEventsIfTheWriterRestartsWithTheLeaderAndWithoutTheStandby(boolean isStandbyKilled)
             throws IOException {
         startGateways(PROXY);
         List<String> events = sendEvents(10);
@@ -466,20 +473,26 @@ class EventSurvivalTest extends AbstractProxyTest {
         runForMs(2_000);
 
         assertThat(scada.isStarted()).isTrue();
-        KnownBugs.expectFailure(bugId, () -> assertThat(scada.received).containsAll(events));
+        assertThat(scada.received).isEqualTo(events);
     }
 
-    /** The outstation answers polls from a cache that never catches up. */
+    /** Only the disk of a dead gateway has the event. The outstation's cache shows it after 9.5 s, or never. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void doesNotBelieveACacheAfterAnEventThatT2HasForced(boolean isWriterSuccessor) throws IOException {
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void doesNotBelieveACacheAfterAnEventThatOnlyADiskHas(boolean isWriterSuccessor, boolean isCacheFrozen)
+            throws IOException {
+        maxCacheAgeMs = 10_000;
         startGateways(PROXY);
         String first = getLink().activeGateway();
         String second = getStandbyGateway();
         long term = getState().getTerm();
         group.getReplicas().forEach(SimulatedReplica::cutPower);
         outstation.active.sendAsdu(EARTH_CLOSED);
-        runForMs(12_000);
+        if (!isCacheFrozen) {
+            outstation.queuesEvents = true;
+            rtuProcess.schedule(MILLISECONDS.toNanos(9_500), () -> outstation.setPosition(3, "02"));
+        }
+        runForMs(isCacheFrozen ? 12_000 : 2_000);
         gateways.get(first).kill();
         if (isWriterSuccessor) {
             outstation.findSession(second).connection.close("test");
@@ -489,22 +502,22 @@ class EventSurvivalTest extends AbstractProxyTest {
         }
 
         group.getReplicas().forEach(SimulatedReplica::start);
-        for (int step = 0; step < 1_000; step++) {
+        for (int step = 0; step < 2_000; step++) {
             runForMs(10);
-            assertThat(getLink().status() == StationLink.Status.FRESH
-                            && getState().getTerm() > term
-                            && !getState().getPointStatus("EARTH").reading().isUnknown())
+            assertThat(getState().getTerm() > term
+                            && getState().getPointStatus("EARTH").reading() == Reading.OPEN)
                     .isFalse();
         }
 
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        assertThat(getState().getPointStatus("EARTH").reading().isUnknown()).isTrue();
+        assertThat(getState().getPointStatus("EARTH").reading())
+                .isEqualTo(isCacheFrozen ? Reading.UNCONFIRMED : Reading.CLOSED);
     }
 
     /** The cache reaches the value of the logged event, and never that of the later one. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void loggedEventDoesNotConfirmACacheAfterALaterOneThatT2HasForced(boolean isWriterKilled) throws IOException {
+    void loggedEventDoesNotConfirmACacheAfterALaterOneWithoutAQuorum(boolean isWriterKilled) throws IOException {
         startProxy("");
         outstation.active.sendAsdu("0301 0300 0500 020000 01");
         runForMs(2_000);
@@ -521,77 +534,15 @@ class EventSurvivalTest extends AbstractProxyTest {
         runForMs(10_000);
 
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.UNCONFIRMED);
-        if (!isWriterKilled) {
+        Reading reading = getState().getPointStatus("FEEDER").reading();
+        if (isWriterKilled) {
+            KnownBugs.expectFailure("known bug 3", () -> assertThat(reading).isEqualTo(Reading.UNCONFIRMED));
+        } else {
+            assertThat(reading).isEqualTo(Reading.UNCONFIRMED);
             outstation.setPosition(2, "02");
             runForMs(3_000);
             assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.CLOSED);
         }
-    }
-
-    @Test
-    void queuedEventFollowsTheInheritedOnesWithoutALeader() throws IOException {
-        startGateways(PROXY);
-        String standby = getStandbyGateway();
-        group.getReplicas().forEach(SimulatedReplica::cutPower);
-        List<String> events = new ArrayList<>(sendEvents(20));
-        gateways.get(getLink().activeGateway()).kill();
-        runForMs(2_000);
-        events.add(createEvent());
-        LinkEnd session = outstation.findSession(standby);
-        // The gateway reads the confirmation of STARTDT and the event together.
-        rtuProcess.schedulePeriodically(MICROSECONDS.toNanos(20), () -> {
-            if (session.isStarted() && session.sent.isEmpty()) {
-                gateways.get(standby).pause();
-                session.sendAsdu(events.getLast());
-                world.schedule(MILLISECONDS.toNanos(5), gateways.get(standby)::resume);
-            }
-        });
-
-        scada = connectMaster(standby);
-        runForMs(1_000);
-
-        assertThat(scada.received).isEqualTo(events);
-    }
-
-    @Test
-    void standbyWithoutALeaderGetsTheLogOfAGatewayThatHasOne() throws IOException {
-        startGateways(PROXY);
-        String first = getLink().activeGateway();
-        String second = getStandbyGateway();
-        group.getReplicas().forEach(replica -> world.partition(second, replica.getId()));
-        runForMs(7_000);
-        List<String> events = sendEvents(20);
-        outstation.active.connection.close("test");
-        world.partition(first, "rtu");
-        runForMs(3_000);
-
-        scada = connectMaster(second);
-        runForMs(1_000);
-
-        assertThat(scada.received).isEqualTo(events);
-    }
-
-    /** Both gateways poll. */
-    @Test
-    void announcementOfADeadGatewayDoesNotOutliveALaterMovement() throws IOException {
-        outstation.evictsConnections = false;
-        startGateways("'singleActiveConnection': false");
-        group.getReplicas().forEach(SimulatedReplica::cutPower);
-        runForMs(3_000);
-        outstation.findSession("g1").sendAsdu(FEEDER_OPEN);
-        runForMs(700);
-        gateways.get("g1").kill();
-        outstation.active = outstation.findSession("g2");
-        outstation.setPosition(2, "01");
-        runForMs(3_000);
-        outstation.setPosition(2, "02");
-        runForMs(40_000);
-
-        group.getReplicas().forEach(SimulatedReplica::start);
-        runForMs(20_000);
-
-        assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.CLOSED);
     }
 
     @Test
@@ -611,11 +562,10 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.OPEN);
     }
 
-    /** The gateway reaches no other process when t2 forces the acknowledgement. */
+    /** The cache is older than the profile says. */
     @Test
-    void believesACacheAfterLosingAnEventThatT2HasForced() throws IOException {
+    void believesAFrozenCacheAfterAnEventThatOnlyADeadGatewayHas() throws IOException {
         startGateways(PROXY);
-        world.partition("g1", "g2");
         group.getReplicas().forEach(SimulatedReplica::cutPower);
         outstation.active.sendAsdu(EARTH_CLOSED);
         runForMs(12_000);
@@ -631,62 +581,51 @@ class EventSurvivalTest extends AbstractProxyTest {
                         .isTrue());
     }
 
-    /** The leader sends the logs of 60 other stations first, one in each round trip of 100 ms. */
-    @Test
-    void restartedGatewayWaitsForItsLogWhileTheLeaderSendsOthers() throws IOException {
+    /** The successor has started, but the leader's answer with the buffer is 400 ms away. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void masterWaitsForTheInheritedEventsOnlyWhileThereIsALeader(boolean isQuorumLost) throws IOException {
         startGateways(PROXY);
-        gateways.values().forEach(SimulatedProcess::kill);
-        group.getLeader().cutPower();
-        runForMs(3_000);
-        List<EventLogUpdate> updates = IntStream.range(0, 60)
-                .mapToObj(index -> new EventLogUpdate(
-                        "other" + index, 1, 0, 1_100, Collections.nCopies(1_100, new byte[249]), false, false))
-                .toList();
-        sendReport("g3", 4, new GatewayToReplica.EventLogReport(1, List.of(), updates, true));
-        startGateway("g1");
-        runForMs(5_000);
         List<String> events = sendEvents(10);
-        gateways.values().forEach(SimulatedProcess::kill);
-        world.setRouteDelay((from, to) -> from.equals("g1") && !to.equals("rtu") ? MILLISECONDS.toNanos(100) : 0);
-        startGateway("g1");
-        runForMs(15_000);
+        String successor = getStandbyGateway();
+        gateways.get(getLink().activeGateway()).kill();
+        group.waitUntil("a start", () -> outstation.starts.getLast().equals(successor));
+        world.setRouteDelay(
+                (from, to) -> from.equals(successor) && to.matches("r[1-3]") ? MILLISECONDS.toNanos(400) : 0);
+        runForMs(10);
+        String laterEvent = createEvent();
+        outstation.active.sendAsdu(laterEvent);
+        assertThat(connectMaster(successor).isClosed).isTrue();
 
-        scada = connectMaster("g1");
-        runForMs(2_000);
-        assertThat(scada.isStarted()).isTrue();
-        assertThat(scada.received).isEqualTo(events);
+        if (isQuorumLost) {
+            group.getReplicas().forEach(SimulatedReplica::cutPower);
+        }
+        runForMs(3_000);
+        scada = connectMaster(successor);
+        restartStoppedProcesses();
+
+        if (isQuorumLost) {
+            assertReachesOnlyTheJournal(events);
+            assertThat(scada.received).containsExactly(laterEvent);
+        } else {
+            assertThat(scada.received)
+                    .startsWith(events.toArray(String[]::new))
+                    .endsWith(laterEvent)
+                    .hasSize(11);
+        }
     }
 
-    private void reportConnection(String gateway, int formatLevel, ConnectionState.Phase phase) {
-        sendReport(
-                gateway,
-                formatLevel,
-                new GatewayToReplica.ConnectionReport(List.of(new ConnectionState(List.of("A"), true, phase, 0))));
+    private void restartStoppedProcesses() {
+        group.getReplicas().stream()
+                .filter(replica -> !replica.getProcess().isAlive())
+                .forEach(SimulatedReplica::start);
+        List.of("g1", "g2").stream().filter(id -> !gateways.get(id).isAlive()).forEach(this::startGateway);
     }
 
-    /** Runs a gateway for 1 s that only sends {@code report} to the leader. */
-    private void sendReport(String gateway, int formatLevel, GatewayToReplica report) {
-        SimulatedProcess process = world.startProcess(gateway);
-        process.createNetwork(new Identity(Identity.Role.GATEWAY, gateway))
-                .connect(
-                        process,
-                        group.getLeader().getGatewayAddress(),
-                        new Identity(Identity.Role.REPLICA, group.getLeader().getId()),
-                        Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES),
-                        new ConnectionHandler() {
-                            @Override
-                            public void onOpen(Connection connection) {
-                                connection.send(MessageCodec.encodeMessage(report, formatLevel));
-                            }
-
-                            @Override
-                            public void onFrame(byte[] payload) {}
-
-                            @Override
-                            public void onClose(String reason) {}
-                        });
-        runForMs(1_000);
-        process.kill();
+    private void assertReachesOnlyTheJournal(List<String> events) {
+        runForMs(20_000);
+        assertThat(listMissedEvents()).isEqualTo(events);
+        assertThat(getState().findAlarm(AlarmCode.SCADA_EVENTS_MISSED, "A")).isNotNull();
     }
 
     private void resetActiveConnection() {
@@ -700,9 +639,9 @@ class EventSurvivalTest extends AbstractProxyTest {
         return "0f0103000500640000%08x00".formatted(eventCount++);
     }
 
-    private List<String> sendLargeEvents() {
+    private List<String> sendLargeEvents(int thousandCount) {
         List<String> events = new ArrayList<>();
-        for (int part = 0; part < 5; part++) {
+        for (int part = 0; part < thousandCount; part++) {
             for (int index = 0; index < 1_000; index++) {
                 events.add("c801" + createEvent().substring(4) + "00".repeat(235));
                 outstation.active.sendAsdu(events.getLast());

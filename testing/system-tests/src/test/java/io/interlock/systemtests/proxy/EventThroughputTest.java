@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A station stays fresh while it sends events at a steady rate to a gateway that is far from the leader. */
 class EventThroughputTest extends AbstractProxyTest {
@@ -66,30 +64,12 @@ class EventThroughputTest extends AbstractProxyTest {
         assertThat(scada.received).isEqualTo(events.subList(Math.max(0, events.size() - 10_000), events.size()));
     }
 
-    /** The firewall of 3.1.0 blocks the port between the gateways. Only the distant leader can then confirm an event. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void busyStationWithoutAMasterIsFreshOnlyIfTheGatewaysReachEachOther(boolean isStandbyReachable)
-            throws IOException {
-        if (!isStandbyReachable) {
-            world.partition("g1", "g2");
-        }
+    @Test
+    void busyStationWithoutAMasterIsFreshIfTheGatewaysCannotReachEachOther() throws IOException {
+        world.partition("g1", "g2");
         startGateways(PROXY);
-        delayUplinks(40);
-        int staleCount = 0;
-        for (int index = 0; index < 15 * 400; index++) {
-            outstation.active.sendAsdu(COUNTER.formatted(index));
-            world.runFor(SECONDS.toNanos(1) / 400);
-            staleCount += getLink().status() == StationLink.Status.FRESH ? 0 : 1;
-        }
 
-        int staleSampleCount = staleCount;
-        Runnable assertion = () -> assertThat(staleSampleCount).isZero();
-        if (isStandbyReachable) {
-            assertion.run();
-        } else {
-            KnownBugs.expectFailure("proxy-121", assertion);
-        }
+        sendEventsWhileFresh(COUNTER, 40, 400);
     }
 
     @Test
@@ -155,6 +135,7 @@ class EventThroughputTest extends AbstractProxyTest {
             connection.sendAsdu(COUNTER.formatted(index));
             world.runFor(SECONDS.toNanos(1) / 120);
         }
+        failDisk(getLink().activeGateway());
         group.getReplicas().forEach(replica -> replica.getProcess().pause());
 
         IntStream.range(0, 10).forEach(index -> connection.sendAsdu(COUNTER.formatted(index)));
@@ -181,6 +162,7 @@ class EventThroughputTest extends AbstractProxyTest {
             outstation.active.sendAsdu(COUNTER.formatted(index));
             runForMs(5);
         }
+        failDisk(getLink().activeGateway());
         group.getReplicas().forEach(replica -> replica.getProcess().pause());
 
         IntStream.range(0, 10).forEach(index -> outstation.active.sendAsdu(COUNTER.formatted(index)));
@@ -218,9 +200,14 @@ class EventThroughputTest extends AbstractProxyTest {
         gateways.get(active).kill();
         runForMs(6_000);
         scada = connectMaster(getLink().activeGateway());
-        runForMs(5_000);
+        world.heal();
+        startGateway(active);
+        runForMs(10_000);
 
-        assertThat(scada.received).startsWith(acknowledgedEvents.toArray(String[]::new));
+        // Only the disk of the isolated gateway had the events of its last round trip.
+        assertThat(listMissedEvents()).hasSizeLessThan((int) (eventsPerSecond * (roundTripMs + 20) / 1_000));
+        assertThat(Stream.concat(scada.received.stream(), listMissedEvents().stream()))
+                .startsWith(acknowledgedEvents.toArray(String[]::new));
     }
 
     /** Otherwise a successor could repeat an earlier status without the later one. */
@@ -231,6 +218,7 @@ class EventThroughputTest extends AbstractProxyTest {
         outstation.active.sendAsdu("0101 0300 0500 640000 01");
         runForMs(200);
         scada.received.clear();
+        failDisk(getLink().activeGateway());
         group.getReplicas().forEach(replica -> replica.getProcess().pause());
 
         IntStream.range(0, 10).forEach(index -> outstation.active.sendAsdu("0101 0300 0500 640000 0" + index % 2));

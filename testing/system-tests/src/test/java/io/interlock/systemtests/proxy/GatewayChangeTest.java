@@ -33,7 +33,7 @@ class GatewayChangeTest extends AbstractProxyTest {
     void bindsNoCommandToAGatewayThatFailedWithTheLeader(boolean isSingleActive, Action action, boolean isPowerLoss)
             throws IOException {
         outstation.evictsConnections = isSingleActive;
-        startGateways("'singleActiveConnection': " + isSingleActive);
+        startGateways(isSingleActive ? "'singleActiveConnection': true" : "'eventQueue': 'perConnection'");
         outstation.active = outstation.findSession(getLink().activeGateway());
         outstation.setPosition(1, action == Action.OPEN ? "02" : "01");
         runForMs(3_000);
@@ -72,30 +72,29 @@ class GatewayChangeTest extends AbstractProxyTest {
         assertThat(outstation.starts).containsExactly(active);
     }
 
-    /** The replies of a station that was silent reach the standby, which has sent STARTDT, before the active gateway. */
+    /** The frames of a station that was silent reach the standby before the active gateway. */
     @ParameterizedTest
     @ValueSource(ints = {20, 300})
-    void completesAnOpeningThatWasDispatchedDuringATakeover(int leadMs) throws IOException {
+    void completesAnOpeningThatWasDispatchedAtASilentStation(int leadMs) throws IOException {
         outstation.evictsConnections = false;
         startGateways("'singleActiveConnection': true");
         outstation.setPosition(1, "02");
         runForMs(3_000);
         String active = getLink().activeGateway();
-        String standby = getStandbyGateway();
         long silenceEndNs = world.getTimeNs() + MILLISECONDS.toNanos(3_100);
         world.setRouteDelay((from, to) -> from.equals("rtu")
                 ? Math.max(0, silenceEndNs + (to.equals(active) ? MILLISECONDS.toNanos(leadMs) : 0) - world.getTimeNs())
                 : 0);
         runForMs(3_000);
-        assertThat(outstation.starts).containsExactly(active, standby);
+        assertThat(outstation.starts).containsExactly(active);
         Decision opening = dispatchCommand(Action.OPEN);
         assertThat(opening.outcome()).isEqualTo(Outcome.DISPATCHED);
         runForMs(6_000);
 
         assertThat(outstation.executeCount).isOne();
         assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
-        assertThat(getLink().activeGateway()).isEqualTo(standby);
-        assertThat(outstation.starts).hasSize(2);
+        assertThat(getLink().activeGateway()).isEqualTo(active);
+        assertThat(outstation.starts).hasSize(1);
     }
 
     /** The uplink of the gateway that executes the command stalls for long enough that the leader follows the other one. */
@@ -104,7 +103,7 @@ class GatewayChangeTest extends AbstractProxyTest {
     void logsTheResultThatAStandbyReports(boolean isRejected, PermitState expectedState) throws IOException {
         outstation.evictsConnections = false;
         outstation.rejectsCommands = isRejected;
-        startGateways("'singleActiveConnection': false");
+        startGateways("'eventQueue': 'perConnection'");
         runForMs(3_000);
         String active = getLink().activeGateway();
         long stallEndNs = world.getTimeNs() + MILLISECONDS.toNanos(2_500);
@@ -121,7 +120,7 @@ class GatewayChangeTest extends AbstractProxyTest {
     @Test
     void stationStaysKnownWhenOnlyTheConnectionsToTheLeaderClose() throws IOException {
         outstation.evictsConnections = false;
-        startGateways("'singleActiveConnection': false");
+        startGateways("'eventQueue': 'perConnection'");
         runForMs(3_000);
         long term = getState().getTerm();
         int eventCount = log.listChanges(StationLink.class).size();

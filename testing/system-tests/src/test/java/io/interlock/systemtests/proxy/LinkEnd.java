@@ -19,6 +19,7 @@ class LinkEnd implements ConnectionHandler {
     final LinkLayer link;
     Connection connection;
     boolean isClosed;
+    boolean isStartRequested;
     private final EventLoop loop;
 
     LinkEnd(EventLoop loop, LinkLayer.Role role) {
@@ -36,6 +37,7 @@ class LinkEnd implements ConnectionHandler {
     }
 
     void startTransfer() {
+        isStartRequested = true;
         link.startTransfer(loop.getMonotonicTimeNs());
     }
 

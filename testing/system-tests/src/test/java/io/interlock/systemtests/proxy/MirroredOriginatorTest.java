@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The outstation mirrors originator addresses, and answers the interrogation of any common address with its own. */
 class MirroredOriginatorTest extends AbstractProxyTest {
@@ -28,6 +30,34 @@ class MirroredOriginatorTest extends AbstractProxyTest {
             assertThat(scada.received).anyMatch(asdu -> asdu.startsWith("038314"));
             assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
         }
+        assertThat(outstation.starts).hasSize(1);
+    }
+
+    /** The outstation aborts its reply, or takes the deactivation for another activation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void relaysTheDeactivationOfAnInterrogation(boolean isUnderstood) {
+        String activation = "64010607050000000014";
+        String deactivation = "64010807050000000014";
+        List<String> requests = new ArrayList<>();
+        outstation.requestInterceptor = request -> {
+            requests.add(request);
+            if (isUnderstood && request.startsWith("07", 6)) {
+                outstation.active.sendAsdu("6401" + (request.equals(activation) ? "07" : "09") + request.substring(6));
+                return true;
+            }
+            return false;
+        };
+        scada.sendAsdu(activation);
+        group.waitUntil("the confirmation", () -> !scada.received.isEmpty());
+        runForMs(20);
+
+        List<String> causes = sendRequest(deactivation);
+        runForMs(10_000);
+
+        assertThat(requests).contains(deactivation);
+        assertThat(causes).isEqualTo(isUnderstood ? List.of("09") : List.of(CONFIRMED, TERMINATED));
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
         assertThat(outstation.starts).hasSize(1);
     }
 

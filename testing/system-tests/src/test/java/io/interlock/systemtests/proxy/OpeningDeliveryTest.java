@@ -8,7 +8,6 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
@@ -26,7 +25,7 @@ class OpeningDeliveryTest extends AbstractProxyTest {
     @CsvSource({"true,0", "false,0", "true,100", "false,100"})
     void opensAfterTheLeaderAndTheActiveGatewayCrash(boolean isSingleActive, int delayMs) throws IOException {
         outstation.evictsConnections = isSingleActive;
-        startGateways("'singleActiveConnection': " + isSingleActive);
+        startGateways(isSingleActive ? "'singleActiveConnection': true" : "'eventQueue': 'perConnection'");
         closeSpareLocally();
         long term = getState().getTerm();
         gateways.get(getLink().activeGateway()).kill();
@@ -40,7 +39,7 @@ class OpeningDeliveryTest extends AbstractProxyTest {
     @ValueSource(ints = {0, 500, 1_000})
     void standbyPollsAtOnceForATakeover(int offsetMs) throws IOException {
         outstation.evictsConnections = false;
-        startGateways("'interrogationIntervalMs': 1500");
+        startGateways("'eventQueue': 'perConnection', 'interrogationIntervalMs': 1500");
         runForMs(3_000 + offsetMs);
         String active = getLink().activeGateway();
         outstation.active = outstation.findSession(active);
@@ -56,7 +55,7 @@ class OpeningDeliveryTest extends AbstractProxyTest {
     void opensBesideASilentCommonAddress(boolean isSingleActive) throws IOException {
         outstation.evictsConnections = isSingleActive;
         addSecondAddress();
-        startGateways("'singleActiveConnection': " + isSingleActive);
+        startGateways(isSingleActive ? "'singleActiveConnection': true" : "'eventQueue': 'perConnection'");
         closeSpareLocally();
         outstation.requestInterceptor = request -> request.matches(SECOND_ADDRESS_POLL);
         int startCount = outstation.starts.size();
@@ -74,7 +73,7 @@ class OpeningDeliveryTest extends AbstractProxyTest {
     void opensWhileTheEventQueueKeepsOverflowing(boolean isOverflowing, boolean isSingleActive) throws IOException {
         outstation.evictsConnections = isSingleActive;
         pointList += "A,event buffer,overflow,5,9,\n";
-        startGateways("'singleActiveConnection': " + isSingleActive);
+        startGateways(isSingleActive ? "'singleActiveConnection': true" : "'eventQueue': 'perConnection'");
         closeSpareLocally();
         int startCount = outstation.starts.size();
         outstation.furtherReplies = List.of("0101 0300 0500 090000" + (isOverflowing ? "01" : "00"));
@@ -86,12 +85,7 @@ class OpeningDeliveryTest extends AbstractProxyTest {
         submitRequest("alice", new Request.Command("open", "SPARE", Action.OPEN, false, null, true));
         runForMs(1_000);
 
-        Runnable assertion = () -> assertThat(outstation.executeCount).isOne();
-        if (isOverflowing) {
-            KnownBugs.expectFailure("core-152", assertion);
-        } else {
-            assertion.run();
-        }
+        assertThat(outstation.executeCount).isOne();
     }
 
     @Test

@@ -23,6 +23,7 @@ class OutdatedEventTest extends AbstractOutstationTest {
         assertThat(getState().getPointStatus("SPARE").reading()).isEqualTo(Reading.OPEN);
     }
 
+    /** The cache is older than the profile says. */
     @Test
     void returningGatewayRestoresAnEventThatOnlyRepliesContradict() throws IOException {
         String isolated = isolateGatewayAfterEvent(() -> outstation.active.sendAsdu("0301 0300 0500 010000 02"));

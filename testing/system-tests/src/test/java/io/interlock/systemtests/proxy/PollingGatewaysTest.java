@@ -4,31 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.testing.KnownBugs;
+import io.interlock.core.model.Action;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Both gateways poll an outstation whose replies may contradict its events. */
+/** The owner polls an outstation whose replies may contradict its events, and the standby listens. */
 class PollingGatewaysTest extends AbstractPollingTest {
     private static final String EARTH_CLOSED = "0301 0300 0500 030000 02";
     private static final String SPARE_CLOSED = "0301 0300 0500 010000 02";
 
+    /** Each started connection gets every event, so the owner does not depend on the standby. */
     @ParameterizedTest
     @ValueSource(longs = {0, 5_000})
-    void adoptsTheEventOfAGatewayThatIsCutOffFromTheReplicas(long eventDelayMs) {
+    void contradictionHoldsWhileTheStandbyIsCutOffFromTheReplicas(long eventDelayMs) {
         partitionFromReplicas(standby);
         runForMs(eventDelayMs);
 
-        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        sendToBothGateways(EARTH_CLOSED);
         runForMs(1_500);
 
-        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
+        assertEarthIsUnconfirmed();
         world.healWithBackoff();
         for (int step = 0; step < 500; step++) {
             runForMs(10);
@@ -37,27 +38,26 @@ class PollingGatewaysTest extends AbstractPollingTest {
     }
 
     @Test
-    void replacesTheAnnouncedEventOfASwitchThatHasMovedBack() {
+    void eventOfASwitchThatHasMovedBackEndsTheContradiction() {
         partitionFromReplicas(standby);
         runForMs(5_000);
-        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
+        sendToBothGateways(EARTH_CLOSED);
         runForMs(2_000);
         assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
 
-        outstation.findSession(standby).sendAsdu("0301 0300 0500 030000 01");
-        // The outstation's window is full until t2 forces the acknowledgement of the first event.
-        runForMs(10_000);
+        sendToBothGateways("0301 0300 0500 030000 01");
+        runForMs(1_000);
         assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
+
         world.healWithBackoff();
         runForMs(40_000);
-
         assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
         assertThat(findAlarm()).isNull();
     }
 
-    /** A resumed gateway has no leader until it has read its connections, and announces its events from before the pause. */
+    /** The standby resumes with an event from before its pause. */
     @Test
-    void ignoresTheFirstAnnouncementsOfAResumedGateway() {
+    void ignoresTheOldEventOfAResumedGateway() {
         SingleMasterOutstation.Session session = outstation.findSession(standby);
         session.sendAsdu("0301 0300 0500 010000 00");
         outstation.active.sendAsdu("0301 0300 0500 010000 00");
@@ -102,21 +102,26 @@ class PollingGatewaysTest extends AbstractPollingTest {
         assertThat(getEarthReading()).isEqualTo(Reading.OPEN);
     }
 
-    /** Replies show neither change, so they are lost with the gateway unless the outstation repeats the events. */
+    /** Replies show neither change, so they are lost with the gateway unless its disk has the events. */
     @Test
-    void isolatedGatewayWithholdsTheAcknowledgementOfConfirmedEventsUntilT2() {
-        partitionFromReplicas(standby);
+    void isolatedOwnerRecordsTheEventsThatItAcknowledgesAcrossItsRestart() {
+        gateways.get(standby).kill();
+        partitionFromReplicas(followed);
         runForMs(5_000);
-        SingleMasterOutstation.Session session = outstation.findSession(standby);
+        SingleMasterOutstation.Session session = outstation.findSession(followed);
         long precedingFrameCount = session.link.getAcknowledgedCount() + session.link.getUnacknowledgedCount();
 
         session.sendAsdu(SPARE_CLOSED);
         session.sendAsdu("0301 0300 0500 010000 01");
-        runForMs(9_500);
-
-        assertThat(session.link.getAcknowledgedCount()).isLessThanOrEqualTo(precedingFrameCount);
-        runForMs(1_000);
+        runForMs(10_500);
         assertThat(session.link.getAcknowledgedCount()).isGreaterThanOrEqualTo(precedingFrameCount + 2);
+        gateways.get(followed).powerOff();
+        disksByGateway.get(followed).crash();
+        world.heal();
+        startGateway(followed);
+        runForMs(10_000);
+
+        assertThat(log.listChanges(Movement.class)).map(Movement::action).containsExactly(Action.CLOSE, Action.OPEN);
     }
 
     /** Both gateways receive the start of travel. In the control case, the standby also receives its end. */
@@ -146,12 +151,7 @@ class PollingGatewaysTest extends AbstractPollingTest {
         runForMs(16_000);
 
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        Reading reading = getState().getPointStatus("SPARE").reading();
-        if (failsDuringTravel) {
-            KnownBugs.expectFailure("field-190", () -> assertThat(reading).isEqualTo(Reading.CLOSED));
-        } else {
-            assertThat(reading).isEqualTo(Reading.CLOSED);
-        }
+        assertThat(getState().getPointStatus("SPARE").reading()).isEqualTo(Reading.CLOSED);
     }
 
     /** The reply that would confirm the start of travel is slow. In the control case, the standby does not pause. */
@@ -180,49 +180,7 @@ class PollingGatewaysTest extends AbstractPollingTest {
         runForMs(16_000);
 
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        Reading reading = getState().getPointStatus("SPARE").reading();
-        if (isPaused) {
-            KnownBugs.expectFailure("field-192", () -> assertThat(reading).isEqualTo(Reading.CLOSED));
-        } else {
-            assertThat(reading).isEqualTo(Reading.CLOSED);
-        }
-    }
-
-    @Test
-    void receivesASecondEventWhileItIsCutOffFromTheReplicas() {
-        partitionFromReplicas(standby);
-        runForMs(5_000);
-        outstation.findSession(standby).sendAsdu(SPARE_CLOSED);
-        runForMs(3_000);
-
-        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
-        runForMs(1_500);
-
-        assertEarthIsUnconfirmed(true);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {5_000, 16_000})
-    void adoptsTheEventOfAnIsolatedGatewayAfterItsOwnChangeOfThatObject(long changeAgeMs) {
-        isolateStandbyAfterChange(3, changeAgeMs);
-
-        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
-        runForMs(1_500);
-
-        assertEarthIsUnconfirmed(changeAgeMs < 15_000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {5_000, 16_000})
-    void receivesASecondEventIfTheOtherGatewayHasItsOwnChangeOfTheFirstObject(long changeAgeMs) {
-        isolateStandbyAfterChange(1, changeAgeMs);
-        outstation.findSession(standby).sendAsdu(SPARE_CLOSED);
-        runForMs(3_000);
-
-        outstation.findSession(standby).sendAsdu(EARTH_CLOSED);
-        runForMs(1_500);
-
-        assertEarthIsUnconfirmed(true);
+        assertThat(getState().getPointStatus("SPARE").reading()).isEqualTo(Reading.CLOSED);
     }
 
     @ParameterizedTest
@@ -282,7 +240,9 @@ class PollingGatewaysTest extends AbstractPollingTest {
             outstation.active.sendAsdu(EARTH_CLOSED);
             return false;
         };
-        group.waitUntil("the event", () -> getEarthReading() == Reading.UNCONFIRMED);
+        group.waitUntil(
+                "a reply to a poll that follows the event",
+                () -> !getState().getOwnership().findOwner("A").contradictions().isEmpty());
         outstation.closesNewConnections = true;
         outstation.closeConnections();
         world.partition(standby, "rtu");
@@ -292,32 +252,17 @@ class PollingGatewaysTest extends AbstractPollingTest {
         outstation.closesNewConnections = false;
         group.waitUntil("a fresh station", () -> getLink().status() == StationLink.Status.FRESH);
 
-        if (resumeDelayMs < 500) {
-            Reading reading = getEarthReading();
-            KnownBugs.expectFailure("field-172", () -> assertThat(reading).isNotEqualTo(Reading.OPEN));
-        } else {
-            assertEarthIsNeverOpen();
-        }
+        assertEarthIsNeverOpen();
     }
 
-    /** The open switch at {@code address} closes and opens again. Only the followed gateway receives the events. */
-    private void isolateStandbyAfterChange(int address, long changeAgeMs) {
-        outstation.setPosition(address, "02");
-        runForMs(2_000);
-        outstation.setPosition(address, "01");
-        runForMs(2_000);
-        partitionFromReplicas(standby);
-        runForMs(changeAgeMs - 2_000);
+    private void sendToBothGateways(String event) {
+        outstation.findSession(followed).sendAsdu(event);
+        outstation.findSession(standby).sendAsdu(event);
     }
 
-    private void assertEarthIsUnconfirmed(boolean isExpectedToFail) {
+    private void assertEarthIsUnconfirmed() {
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        Reading reading = getEarthReading();
-        if (isExpectedToFail) {
-            KnownBugs.expectFailure("field-171", () -> assertThat(reading).isNotEqualTo(Reading.OPEN));
-        } else {
-            assertThat(reading).isEqualTo(Reading.UNCONFIRMED);
-        }
+        assertThat(getEarthReading()).isEqualTo(Reading.UNCONFIRMED);
     }
 
     /** The standby has an unconfirmed event from before its pause, and misses that of the earth. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.protocol.codec.Json;
@@ -130,6 +131,8 @@ class ProxyInteroperabilityTest {
                                 station,
                                 "address",
                                 address,
+                                "maxCacheAgeMs",
+                                0,
                                 "directExecute",
                                 true,
                                 "relayedTypes",
@@ -138,7 +141,8 @@ class ProxyInteroperabilityTest {
     }
 
     private static String findActiveGateway(Session session) {
-        return session.listLinks().join().getFirst().activeGateway();
+        StationLink link = session.listLinks().join().getFirst();
+        return link.status() == StationLink.Status.FRESH ? link.activeGateway() : null;
     }
 
     private static SingleMasterOutstation startOutstation(NettyEventLoop loop, Network network, String address) {

@@ -13,7 +13,6 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
@@ -129,7 +128,7 @@ class ProxyTransparencyTest extends AbstractProxyTest {
     @Test
     void relaysEverythingForTheCommonAddressOfAShadowStationOnASharedOutstation() throws IOException {
         pointList += "B,tap changer,pass_through,6,,32\n";
-        startProxy("}, {'station': 'B', 'address': 'rtu:2404', 'shadow': true");
+        startProxy("}, {'station': 'B', 'address': 'rtu:2404', 'maxCacheAgeMs': 0, 'shadow': true");
 
         assertThat(sendRequest("2f01 0600 0600 400000 02")).containsExactly(CONFIRMED);
         assertThat(sendRequest("2f01 0600 0500 400000 02")).containsExactly("6f");
@@ -153,6 +152,7 @@ class ProxyTransparencyTest extends AbstractProxyTest {
     @CsvSource({"00, ''", "01, 01010200050070000001"})
     void laggingReplyRepeatsNoReplacedEventUnlessItPersists(String finalValue, String expectedCorrection)
             throws IOException {
+        maxCacheAgeMs = 10_000;
         outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
         startProxy("");
         sendRequest(INTERROGATION);
@@ -173,6 +173,7 @@ class ProxyTransparencyTest extends AbstractProxyTest {
     /** The cache lags by 7 s, so it returns the value of the first event until 12 s after that event. */
     @Test
     void cacheLagCountsFromTheEventThatReplacesAValue() throws IOException {
+        maxCacheAgeMs = 10_000;
         outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
         startProxy("");
         sendRequest(INTERROGATION);
@@ -192,6 +193,7 @@ class ProxyTransparencyTest extends AbstractProxyTest {
 
     @Test
     void pollsRestoreTheValueOfTheLatestEventAfterACachedReplyToTheScada() throws IOException {
+        maxCacheAgeMs = 10_000;
         outstation.furtherReplies = List.of("0101 1400 0500 700000 01");
         startProxy("");
         outstation.active.sendAsdu("0101 0300 0500 700000 00");
@@ -208,6 +210,7 @@ class ProxyTransparencyTest extends AbstractProxyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void cachedReplyDoesNotRevertAnEventThatPrecedesAReconnection(boolean reconnects) throws IOException {
+        maxCacheAgeMs = 10_000;
         outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
         startProxy("");
         sendRequest(INTERROGATION);
@@ -229,17 +232,12 @@ class ProxyTransparencyTest extends AbstractProxyTest {
         outstation.furtherReplies = List.of("0101 1400 0500 700000 00");
         runForMs(15_000);
 
-        if (reconnects) {
-            KnownBugs.expectFailure(
-                    "proxy-170", () -> assertThat(scada.received).isEmpty());
-            assertThat(scada.received).last().isEqualTo("01010200050070000000");
-        } else {
-            assertThat(scada.received).isEmpty();
-        }
+        assertThat(scada.received).isEmpty();
     }
 
     @Test
     void cachedReplyDoesNotRevertAnEvent() throws IOException {
+        maxCacheAgeMs = 10_000;
         startProxy("");
         runForMs(1_000);
 

@@ -40,6 +40,10 @@ final class SingleMasterOutstation {
 
     boolean queuesEvents;
     boolean evictsConnections = true;
+    boolean mirrorsOriginator = true;
+
+    /** Whether a started connection gets the events that the previous one has not acknowledged. */
+    boolean repeatsEvents;
 
     /** Whether each new TCP connection closes the earlier ones. */
     boolean keepsOnlyNewestSocket;
@@ -74,6 +78,10 @@ final class SingleMasterOutstation {
                         !session.isClosed && session.connection.getPeer().id().equals(gateway))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    List<Session> listStartedSessions() {
+        return sessions.stream().filter(Session::isStarted).toList();
     }
 
     void closeConnections() {
@@ -111,12 +119,19 @@ final class SingleMasterOutstation {
 
         @Override
         public void onFrame(byte[] payload) {
+            Session previous = active;
             if (LinkLayer.isStartRequest(payload)) {
                 active = this;
                 starts.add(
                         connection.getPeer() == null ? "" : connection.getPeer().id());
             }
             super.onFrame(payload);
+            if (repeatsEvents && previous != null && !previous.equals(active)) {
+                previous.sent.stream()
+                        .skip(previous.link.getAcknowledgedCount())
+                        .filter(asdu -> asdu.replace(" ", "").startsWith("03", 4))
+                        .forEach(this::sendAsdu);
+            }
         }
 
         @Override
@@ -148,7 +163,7 @@ final class SingleMasterOutstation {
         }
 
         private void sendMirror(String hex, String cause) {
-            sendAsdu(hex.substring(0, 4) + cause + hex.substring(6));
+            sendAsdu(hex.substring(0, 4) + cause + (mirrorsOriginator ? hex.substring(6, 8) : "00") + hex.substring(8));
         }
     }
 }

@@ -19,22 +19,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Both gateways poll the outstation, and the followed one fails. */
+/** The outstation has a queue for each connection, the standby listens, and the owner fails. */
 class StandbyTakeoverTest extends AbstractPollingTest {
     private static final String FEEDER_OPEN = "0301 0300 0500 020000 01";
 
     @ParameterizedTest
     @ValueSource(ints = {750, 1_000, 1_300, 1_600, 1_900, 2_200})
-    void slowStationStaysFreshAfterAChange(int killDelayMs) {
+    void slowStationIsFreshWithinThreeSecondsOfAChange(int killDelayMs) {
         delayReplies(700, 700);
-        int eventCount = log.listChanges(StationLink.class).size();
         outstation.setPosition(2, "01");
         outstation.findSession(standby).sendAsdu(FEEDER_OPEN);
         runForMs(killDelayMs);
         gateways.get(followed).kill();
+        runForMs(3_000);
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        int eventCount = log.listChanges(StationLink.class).size();
         runForMs(5_000);
 
-        assertThat(listStatuses(eventCount)).containsOnly(StationLink.Status.FRESH);
+        assertThat(listStatuses(eventCount)).allMatch(StationLink.Status.FRESH::equals);
         assertThat(getLink().activeGateway()).isEqualTo(standby);
         assertThat(getReading("FEEDER")).isEqualTo(Reading.OPEN);
         assertThat(log.listChanges(Movement.class)).hasSize(1);
@@ -63,18 +65,20 @@ class StandbyTakeoverTest extends AbstractPollingTest {
     }
 
     @Test
-    void noCommandIsDispatchedBeforeTheStandbyIsFollowed() {
+    void noCloseIsDispatchedBeforeTheStandbyHasPolled() {
         delayReplies(700, 700);
         outstation.setPosition(2, "01");
         outstation.findSession(standby).sendAsdu(FEEDER_OPEN);
         runForMs(800);
         gateways.get(followed).kill();
-        runForMs(700);
+        runForMs(400);
 
         Decision close = (Decision)
                 submitRequest("alice", new Request.Command("close", "SPARE", Action.CLOSE, false, null, true));
-        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        assertThat(close.reasons()).map(Reason::code).containsExactly(ReasonCode.UNDELIVERABLE);
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.UNREACHABLE);
+        assertThat(close.outcome()).isEqualTo(Outcome.REFUSED);
+        runForMs(5_000);
+        assertThat(outstation.requests).isEmpty();
     }
 
     @Test
@@ -138,7 +142,7 @@ class StandbyTakeoverTest extends AbstractPollingTest {
         assertThat(issued.outcome()).isEqualTo(Outcome.PERMITTED);
         actionBeforeFailure.run();
         gateways.get(followed).kill();
-        runForMs(1_000);
+        runForMs(3_000);
         assertThat(getLink().activeGateway()).isEqualTo(standby);
         Decision dispatch = (Decision) submitRequest("alice", new Request.Dispatch("dispatch", issued.permitId()));
         return dispatch.reasons().stream().map(Reason::code).toList();

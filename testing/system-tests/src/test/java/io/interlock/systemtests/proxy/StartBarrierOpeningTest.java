@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
-import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.model.Action;
-import io.interlock.core.testing.KnownBugs;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,14 +31,15 @@ class StartBarrierOpeningTest extends AbstractProxyTest {
     }
 
     @Test
-    void openingIsRefusedWhileTheStartBarrierWaits() {
+    void openingIsDispatchedWhileTheStartBarrierWaits() {
         runForMs(500);
         assertThat(outstation.active.isStarted()).isTrue();
 
         Decision opening = openBreaker();
 
-        assertThat(opening.reasons()).allMatch(reason -> reason.code() == ReasonCode.UNDELIVERABLE);
-        KnownBugs.expectFailure("field-111", () -> assertThat(opening.outcome()).isEqualTo(Outcome.DISPATCHED));
+        assertThat(opening.outcome()).isEqualTo(Outcome.DISPATCHED);
+        runForMs(1_000);
+        assertThat(outstation.executeCount).isOne();
     }
 
     @Test

@@ -44,8 +44,7 @@ abstract class AbstractOwnerTest {
                 3,
                 RuleModes.DEFAULTS,
                 Iec104Field.create(Map.of("A", Set.of(behaviors)), directory.resolve("points.csv"))
-                        .withSettings(allSettings)
-                        .withOwners());
+                        .withSettings(allSettings));
         cluster.runForMs(1_000);
     }
 
@@ -59,6 +58,10 @@ abstract class AbstractOwnerTest {
 
     String getOwner() {
         return cluster.log.getState().getOwnership().findOwner("A").gateway();
+    }
+
+    String getStandby() {
+        return getOwner().equals("g1") ? "g2" : "g1";
     }
 
     Reading getReading(String point) {

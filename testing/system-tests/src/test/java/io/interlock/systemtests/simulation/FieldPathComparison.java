@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs both field paths under random faults while a breaker trips and recloses, and prints the table of journal/field-path.md. It is
+ * Runs each kind of outstation under random faults while a breaker trips and recloses, and prints the table of journal/field-path.md. It is
  * no part of the test suite: select it with {@code -Dtest=FieldPathComparison}.
  */
 class FieldPathComparison {
@@ -41,7 +41,8 @@ class FieldPathComparison {
         EXCLUSIVE_WITH_LAGGING_IMAGE(
                 Set.of(OutstationBehavior.STATION_WIDE_CACHE, OutstationBehavior.LAGGING_IMAGE), Map.of()),
         DEFAULT_PROFILE(
-                Set.of(OutstationBehavior.LAGGING_IMAGE), Map.of("eventQueue", "shared", "maxCacheAgeMs", 10_000));
+                Set.of(OutstationBehavior.LAGGING_IMAGE, OutstationBehavior.SHARED_QUEUE),
+                Map.of("eventQueue", "shared", "maxCacheAgeMs", 10_000));
 
         @SuppressWarnings("ImmutableEnumChecker")
         final Set<OutstationBehavior> behaviors;
@@ -59,42 +60,38 @@ class FieldPathComparison {
 
     @ParameterizedTest
     @EnumSource
-    void comparePaths(Rtu rtu) {
+    void measureFieldPath(Rtu rtu) {
         ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME))
                 .setLevel(ch.qos.logback.classic.Level.OFF);
-        for (boolean hasOwners : List.of(false, true)) {
-            List<Result> results = LongStream.range(
-                            FIRST_SEED, FIRST_SEED + Integer.getInteger("simulation.seedCount", 20))
-                    .parallel()
-                    .mapToObj(seed -> runSeed(seed, rtu, hasOwners))
-                    .toList();
-            assertThat(results).allMatch(result -> result.tripCount() > 0);
-            System.out.printf(
-                    "| %s | %s | %d trips | %d lost | %d surplus | %d s unknown | %d wrong samples, in seeds %s |%n",
-                    rtu,
-                    hasOwners ? "owner" : "exchange",
-                    results.stream().mapToLong(Result::tripCount).sum(),
-                    results.stream()
-                            .mapToLong(result -> Math.max(0, result.tripCount() - result.recordedCount()))
-                            .sum(),
-                    results.stream()
-                            .mapToLong(result -> Math.max(0, result.recordedCount() - result.tripCount()))
-                            .sum(),
-                    results.stream().mapToLong(Result::unknownMs).sum() / 1_000,
-                    results.stream().mapToLong(Result::wrongCount).sum(),
-                    results.stream()
-                            .filter(result -> result.wrongCount() > 0)
-                            .map(Result::seed)
-                            .toList());
-        }
+
+        List<Result> results = LongStream.range(FIRST_SEED, FIRST_SEED + Integer.getInteger("simulation.seedCount", 20))
+                .parallel()
+                .mapToObj(seed -> runSeed(seed, rtu))
+                .toList();
+        assertThat(results).allMatch(result -> result.tripCount() > 0);
+        System.out.printf(
+                "| %s | %d trips | %d lost | %d surplus | %d s unknown | %d wrong samples, in seeds %s |%n",
+                rtu,
+                results.stream().mapToLong(Result::tripCount).sum(),
+                results.stream()
+                        .mapToLong(result -> Math.max(0, result.tripCount() - result.recordedCount()))
+                        .sum(),
+                results.stream()
+                        .mapToLong(result -> Math.max(0, result.recordedCount() - result.tripCount()))
+                        .sum(),
+                results.stream().mapToLong(Result::unknownMs).sum() / 1_000,
+                results.stream().mapToLong(Result::wrongCount).sum(),
+                results.stream()
+                        .filter(result -> result.wrongCount() > 0)
+                        .map(Result::seed)
+                        .toList());
     }
 
     /** A reading is wrong if it is known, and has differed from the breaker for the last 2.1 s. */
-    private Result runSeed(long seed, Rtu rtu, boolean hasOwners) {
+    private Result runSeed(long seed, Rtu rtu) {
         Iec104Field field = Iec104Field.create(Map.of("A", rtu.behaviors), directory.resolve(seed + ".csv"))
                 .withSettings(rtu.settings);
-        SimulatedCluster cluster =
-                new SimulatedCluster(seed, 3, RuleModes.DEFAULTS, hasOwners ? field.withOwners() : field);
+        SimulatedCluster cluster = new SimulatedCluster(seed, 3, RuleModes.DEFAULTS, field);
         cluster.runForMs(3_000);
         RandomGenerator random = new SplittableRandom(seed);
         FaultInjector faults = new FaultInjector(cluster, new SplittableRandom(random.nextLong()));

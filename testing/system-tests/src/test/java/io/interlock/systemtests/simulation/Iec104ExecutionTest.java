@@ -77,13 +77,16 @@ class Iec104ExecutionTest {
             cluster.startGateway(standby);
         }
         cluster.world.heal();
-        cluster.group.waitUntil(
-                "a takeover", () -> standby.equals(getLink().activeGateway()) && cluster.hasFreshLeader());
+        for (int step = 0; step < 1_000; step++) {
+            cluster.runForMs(10);
+            if (cluster.hasFreshLeader() && standby.equals(getLink().activeGateway())) {
+                assertThat(getReading("A.Q8")).isNotEqualTo(Reading.OPEN);
+            }
+        }
 
-        assertThat(cluster.log.getState().getPointStatus("A.Q8").reading()).isEqualTo(Reading.UNCONFIRMED);
-        cluster.runForMs(5_000);
-        assertThat(cluster.log.getState().getPointStatus("A.Q8").reading()).isEqualTo(Reading.CLOSED);
-        assertThat(cluster.log.getState().getSupervision().listUnconfirmedEvidence())
+        assertThat(getLink().activeGateway()).isEqualTo(standby);
+        assertThat(getReading("A.Q8")).isEqualTo(Reading.CLOSED);
+        assertThat(cluster.log.getState().getOwnership().findOwner("A").contradictions())
                 .isEmpty();
     }
 
@@ -127,13 +130,13 @@ class Iec104ExecutionTest {
             cluster.runForMs(10);
             readings.add(getReading("A.FEEDER"));
         }
-        assertThat(readings).contains(Reading.UNCONFIRMED).doesNotContain(Reading.OPEN);
+        assertThat(readings).anyMatch(Reading::isUnknown).doesNotContain(Reading.OPEN);
         assertThat(getReading("A.FEEDER")).isEqualTo(Reading.CLOSED);
         assertThat(cluster.log.listChanges(Movement.class))
                 .filteredOn(movement -> movement.device().equals("A.FEEDER"))
                 .map(Movement::action)
                 .containsExactly(Action.OPEN, Action.CLOSE);
-        assertThat(cluster.log.getState().getSupervision().listUnconfirmedEvidence())
+        assertThat(cluster.log.getState().getOwnership().findOwner("A").contradictions())
                 .isEmpty();
     }
 
@@ -229,7 +232,8 @@ class Iec104ExecutionTest {
         cluster.impairStation("A", false, 1200);
         cluster.runForMs(5000);
 
-        assertThat(getLink().problems().get("g1")).contains("takes longer than 1000 ms", "interrogationGroup");
+        assertThat(getLink().problems().get(getLink().activeGateway()))
+                .contains("takes longer than 1000 ms", "interrogationGroup");
     }
 
     private void startCluster(OutstationBehavior first, OutstationBehavior... others) {

@@ -22,15 +22,10 @@ import java.util.TreeMap;
 
 /**
  * The stations of a {@link SimulatedCluster} that use IEC 104, with their behaviors and point list.
- *
- * @param hasOwners whether each has one owning gateway with a write-ahead log
  */
 record Iec104Field(
-        Map<String, Set<OutstationBehavior>> behaviorsByStation,
-        Path pointListFile,
-        Map<String, ?> settings,
-        boolean hasOwners) {
-    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of(), false);
+        Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile, Map<String, ?> settings) {
+    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of());
 
     static Iec104Field create(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
         PointList pointList = PointListGenerator.generatePointList(SimulatedCluster.MODEL);
@@ -40,24 +35,24 @@ record Iec104Field(
                 .stations()
                 .replaceAll((id, station) -> OutstationBehavior.adaptAddresses(station, behaviorsByStation.get(id)));
         FileAccess.writeAtomically(pointListFile, PointListCsv.formatTable(pointList));
-        return new Iec104Field(
-                new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false), false);
+        return new Iec104Field(new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false));
     }
 
     /** Gives A and B the behaviors that {@code seed} selects, and leaves C on the station link. */
-    static Iec104Field createMixed(long seed, Path directory) {
-        return create(
+    static Iec104Field createMixed(long seed, Path directory, OutstationBehavior... commonBehaviors) {
+        Map<String, Set<OutstationBehavior>> behaviors =
                 Map.of("A", BehaviorSelection.mixBehaviors((int) (2 * seed)), "B", BehaviorSelection.mixBehaviors((int)
-                        (2 * seed + 1))),
-                directory.resolve(seed + ".csv"));
+                        (2 * seed + 1)));
+        behaviors.values().forEach(set -> set.addAll(List.of(commonBehaviors)));
+        return create(behaviors, directory.resolve(seed + ".csv"));
     }
 
     Iec104Field withSettings(Map<String, ?> newSettings) {
-        return new Iec104Field(behaviorsByStation, pointListFile, newSettings, hasOwners);
+        return new Iec104Field(behaviorsByStation, pointListFile, newSettings);
     }
 
-    Iec104Field withOwners() {
-        return new Iec104Field(behaviorsByStation, pointListFile, settings, true);
+    boolean hasOwners() {
+        return !behaviorsByStation.isEmpty();
     }
 
     boolean hidesTravel(String stationId) {

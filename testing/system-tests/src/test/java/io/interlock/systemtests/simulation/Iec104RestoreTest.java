@@ -9,7 +9,6 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.simulator.iec104.OutstationBehavior;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A restore loses the permit of a disconnector whose travel its IEC 104 station hides. */
 class Iec104RestoreTest {
     private static final String DEVICE = "C.Q9";
+    private static final long OPERATING_WINDOW_MS = 42_000;
 
     private final ByteArrayOutputStream backup = new ByteArrayOutputStream();
     private SimulatedCluster cluster;
@@ -58,23 +58,28 @@ class Iec104RestoreTest {
 
     @Test
     void keepsOtherSwitchesKnownIfTheGatewaysKeptRunning() throws IOException {
+        cluster.runForMs(OPERATING_WINDOW_MS);
         dispatchCloseAndRestore();
 
         assertThat(awaitReadingDuringTravel()).isEqualTo(Reading.COMMAND_PENDING);
         assertThat(cluster.log.getState().getStationLinks().getLast().pendingDevices())
                 .containsExactly(DEVICE);
+        cluster.runForMs(OPERATING_WINDOW_MS + 2_000);
+        assertThat(getReading()).isEqualTo(Reading.CLOSED);
     }
 
     @Test
     void keepsTheSwitchUnknownIfOnlyAGatewayThatMissedTheCommandRemains() throws IOException {
+        cluster.runForMs(OPERATING_WINDOW_MS);
         group.getReplicas().forEach(replica -> cluster.world.partition("g2", replica.getId()));
         cluster.runForMs(10_000);
         dispatchCloseAndRestore();
         cluster.getGatewayProcess("g1").kill();
         cluster.world.heal();
-        Reading reading = awaitReadingDuringTravel();
 
-        KnownBugs.expectFailure("operations-2", () -> assertThat(reading).isEqualTo(Reading.COMMAND_PENDING));
+        assertThat(awaitReadingDuringTravel()).isEqualTo(Reading.COMMAND_PENDING);
+        cluster.runForMs(44_000);
+        assertThat(getReading()).isEqualTo(Reading.CLOSED);
     }
 
     private void dispatchCloseAndRestore() throws IOException {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the recorded causes of a breaker's movements with the field, at each kind of IEC 104 outstation. */
 class MovementCauseSimulationTest {
@@ -69,24 +70,23 @@ class MovementCauseSimulationTest {
         assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
     }
 
-    /** The longer lag makes the leader follow the other gateway, while the command's connection confirms the execute. */
+    /** The station is as slow for the standby, so the owner keeps it. */
     @ParameterizedTest
-    @CsvSource({"700, false", "1500, true"})
-    void attributesAnOpeningAtALaggingStationOnlyWithoutAChangeOfGateway(int lagMs, boolean changesGateway) {
+    @ValueSource(ints = {700, 1_500})
+    void attributesAnOpeningAtALaggingStation(int lagMs) {
         startCluster();
         dispatchCommand(Action.CLOSE, 8_000);
         String gateway = getActiveGateway();
         cluster.impairStation("A", false, lagMs);
-        dispatchCommand(Action.OPEN, 0);
-        boolean hasChangedGateway =
-                cluster.world.runUntil(() -> !gateway.equals(getActiveGateway()), SECONDS.toNanos(3));
-        cluster.runForMs(8_000);
 
-        assertThat(hasChangedGateway).isEqualTo(changesGateway);
-        assertCompletedCommands(changesGateway);
+        dispatchCommand(Action.OPEN, 0);
+
+        assertThat(cluster.world.runUntil(() -> !gateway.equals(getActiveGateway()), SECONDS.toNanos(11)))
+                .isFalse();
+        assertCompletedCommands();
     }
 
-    /** With the delay, the other gateway's event of the opening reaches the commanding gateway before the confirmation. */
+    /** With the delay, a listening standby has the event of the opening before the owner has the confirmation. */
     @ParameterizedTest
     @CsvSource({
         "0, shared, PULSE_QUALIFIER",
@@ -107,7 +107,7 @@ class MovementCauseSimulationTest {
         dispatchCommand(Action.OPEN, 8_000);
 
         assertThat(getActiveGateway()).isEqualTo(gateway);
-        assertCompletedCommands(false);
+        assertCompletedCommands();
     }
 
     /** The trip precedes the execute, but its event reaches the commanding gateway only after that was sent. */
@@ -123,10 +123,12 @@ class MovementCauseSimulationTest {
         assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
     }
 
-    /** No process has read the confirmation, so a trip beside a lost execute would give the same reports. */
-    @Test
-    void recordsAnOpeningAsATripIfItsGatewayIsKilledBeforeTheConfirmation() {
-        startCluster();
+    /** No process has read the confirmation, so a trip beside a lost execute would give the same reports, apart from the event's cause. */
+    @ParameterizedTest
+    @CsvSource({"PULSE_QUALIFIER, UNCOMMANDED", "RETURN_INFORMATION, PERMIT"})
+    void recordsAnOpeningByItsCauseIfItsGatewayIsKilledBeforeTheConfirmation(
+            OutstationBehavior behavior, String cause) {
+        startCluster(behavior);
         dispatchCommand(Action.CLOSE, 8_000);
         cluster.world.setRouteDelay((from, to) -> from.equals("A") ? MILLISECONDS.toNanos(20) : 0);
         cluster.fieldEvents.clear();
@@ -138,19 +140,15 @@ class MovementCauseSimulationTest {
         cluster.getGatewayProcess(getActiveGateway()).kill();
         cluster.runForMs(8_000);
 
-        assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
+        assertMovements("CLOSE PERMIT", "OPEN " + cause);
+        if (behavior != OutstationBehavior.RETURN_INFORMATION) {
+            KnownBugs.expectFailure("false-trip", () -> assertMovements("CLOSE PERMIT", "OPEN PERMIT"));
+        }
     }
 
-    private void assertCompletedCommands(boolean hasFalseTrip) {
+    private void assertCompletedCommands() {
         assertThat(cluster.log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
-        assertThat(cluster.log.listChanges(Movement.class))
-                .map(Movement::action)
-                .containsExactly(Action.CLOSE, Action.OPEN);
-        if (hasFalseTrip) {
-            KnownBugs.expectFailure("false-trip", () -> assertMovements("CLOSE PERMIT", "OPEN PERMIT"));
-        } else {
-            assertMovements("CLOSE PERMIT", "OPEN PERMIT");
-        }
+        assertMovements("CLOSE PERMIT", "OPEN PERMIT");
     }
 
     private String getActiveGateway() {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares the recorded movements with trips and recloses around one fault. Both gateways poll A, B has a single active
+ * Compares the recorded movements with trips and recloses around one fault. Both gateways receive the events of A, B has a single active
  * connection, and C uses the station link.
  */
 class MovementSimulationTest {
@@ -46,10 +46,10 @@ class MovementSimulationTest {
         assertThat(LongStream.rangeClosed(1, SEED_COUNT).boxed()).allSatisfy(seed -> runSeed(seed, fault));
     }
 
-    /** The leader waits for the followed gateway, which has lost the station, and is killed before the takeover. */
+    /** The owner has lost the station, and the leader is killed before the takeover. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void recordsATripThatOnlyAKilledLeaderHadReceived(long seed) {
+    void recordsATripThatOnlyTheStandbyHasReceived(long seed) {
         SimulatedCluster cluster = createCluster(seed);
         cluster.runForMs(3_000);
         tripFeeders(cluster);
@@ -107,7 +107,7 @@ class MovementSimulationTest {
         assertThat(cluster.hasFreshLeader()).isTrue();
 
         List<Action> actions = listActions(cluster, station);
-        if (isGatewayKilled) {
+        if (isGatewayKilled && station.equals("C")) {
             KnownBugs.expectFailure("history-2", () -> assertThat(actions).containsExactly(Action.OPEN, Action.CLOSE));
         } else {
             assertThat(actions).containsExactly(Action.OPEN, Action.CLOSE);

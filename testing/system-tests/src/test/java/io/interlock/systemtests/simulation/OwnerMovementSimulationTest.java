@@ -151,6 +151,50 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
         assertThat(cluster.log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
     }
 
+    /** The close follows a trip, so only its confirmation could tell it from an auto-reclose. */
+    @Test
+    void attributesNoCloseAfterATripWithoutItsConfirmation() {
+        startCluster();
+        submitCommand("A.SPARE", Action.CLOSE, true);
+        cluster.runForMs(1_000);
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.OPEN);
+        cluster.runForMs(4_000);
+        cluster.fieldEvents.clear();
+        cluster.world.setRouteDelay((from, to) -> from.equals("A") ? MILLISECONDS.toNanos(20) : 0);
+        assertThat(submitCommand("A.SPARE", Action.CLOSE, true).outcome()).isEqualTo(Outcome.DISPATCHED);
+        waitUntil(() -> cluster.fieldEvents.stream().anyMatch(FieldEvent.CommandStarted.class::isInstance));
+
+        cluster.getGatewayProcess(getOwner()).kill();
+        cluster.runForMs(3_000);
+
+        assertThat(describeMovements("A.SPARE")).last().asString().startsWith("CLOSE UNCOMMANDED");
+    }
+
+    /** The queue overflows without a signal, and loses the trip. */
+    @Test
+    void pollsCorrectAnEventThatTheStationDropsSilently() {
+        startCluster(OutstationBehavior.SILENT_OVERFLOW, OutstationBehavior.STATION_WIDE_CACHE);
+        String owner = getOwner();
+        cluster.getGatewayProcess(getStandby()).kill();
+        cluster.getGatewayProcess(owner).pause();
+        for (int index = 0; index < 300; index++) {
+            cluster.moveDevice(
+                    "A.SPARE", index % 2 == 0 ? ControlMessages.Indication.CLOSED : ControlMessages.Indication.OPEN);
+            if (index == 50) {
+                cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN);
+            }
+            cluster.runForMs(10);
+        }
+
+        cluster.getGatewayProcess(owner).resume();
+        for (int step = 0; step < 800; step++) {
+            cluster.runForMs(10);
+            assertThat(getReading(BREAKER)).isNotEqualTo(Reading.CLOSED);
+        }
+
+        assertThat(describeMovements(BREAKER)).containsExactly("OPEN UNCOMMANDED INFERRED");
+    }
+
     /** The command arrives, but its record can be neither committed nor synced. */
     @Test
     void sendsNoCommandBeforeItIsDurable() {

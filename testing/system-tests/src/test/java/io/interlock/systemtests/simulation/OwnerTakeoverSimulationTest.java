@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
@@ -12,9 +14,11 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
+import io.interlock.iec104.link.LinkParameters;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.simulator.recording.FieldEvent;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +31,7 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
     @CsvSource({
         "exclusive, 0, 0, 500",
         "exclusive, 1000, 1000, 2000",
-        "perConnection, 1000, 1000, 2000",
+        "perConnection, 1000, 0, 500",
         "exclusive, 10000, 10000, 11000",
         "shared, 10000, 27000, 28000"
     })
@@ -43,6 +47,85 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
         assertThat(describeMovements(BREAKER)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"perConnection, 1000", "exclusive, 1000"})
+    void isFreshWithinThreeSecondsOfASilentFailure(String eventQueue, int maxCacheAgeMs) {
+        startCluster(1, Map.of("eventQueue", eventQueue, "maxCacheAgeMs", maxCacheAgeMs));
+        String failed = getOwner();
+
+        cutGatewayPower(failed);
+
+        assertThat(waitUntil(() -> !getOwner().equals(failed) && isFresh())).isLessThan(3_000);
+    }
+
+    /** The standby has listened for only a part of the cache's age. */
+    @Test
+    void quarantineOfAListeningStandbyStartsWithItsConnection() {
+        startCluster(1, Map.of("maxCacheAgeMs", 10_000));
+        cluster.dropStationLinks("A", getStandby());
+        cluster.runForMs(4_000);
+        String failed = getOwner();
+
+        cluster.getGatewayProcess(failed).kill();
+
+        assertThat(waitUntil(() -> !getOwner().equals(failed) && isFresh())).isBetween(6_000L, 8_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 3000"})
+    void ownerKeepsAStationThatIsAsSlowForTheStandby(boolean isSilent, int lagMs) {
+        startCluster(1, Map.of("maxCacheAgeMs", 10_000), OutstationBehavior.SHARED_QUEUE);
+        var owner = cluster.log.getState().getOwnership().findOwner("A");
+
+        cluster.impairStation("A", isSilent, lagMs);
+        cluster.runForMs(6_000);
+        cluster.impairStation("A", false, 0);
+
+        assertThat(waitUntil(this::isFresh)).isLessThan(1_000);
+        assertThat(cluster.log.getState().getOwnership().findOwner("A")).isEqualTo(owner);
+    }
+
+    /** The previous owner's close is lost, so the station repeats the trip only after t1, behind the reclose. */
+    @Test
+    void eventThatASharedQueueRepeatsOutOfOrderLeavesNoPointUnknown() {
+        startCluster(1, Map.of("maxCacheAgeMs", 10_000), OutstationBehavior.SHARED_QUEUE);
+        String failed = getOwner();
+        cluster.world.partition(failed, "A");
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN);
+        cluster.runForMs(2_500);
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.CLOSED);
+
+        waitUntil(this::isFresh);
+
+        assertThat(getReading(BREAKER)).isEqualTo(Reading.CLOSED);
+        assertThat(describeMovements(BREAKER)).containsExactly("OPEN UNCOMMANDED EVENT", "CLOSE UNCOMMANDED EVENT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"full", "failed", "slow"})
+    void diskFaultRaisesAnAlarmAndKeepsTheReadings(String fault) {
+        startCluster();
+        var disk = cluster.getGatewayDisk(getOwner());
+        switch (fault) {
+            case "full" -> disk.fillDisk();
+            case "failed" -> disk.failSyncs();
+            default -> disk.setMaxLatencyNs(SECONDS.toNanos(8));
+        }
+
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN);
+        cluster.runForMs(3_000);
+
+        assertThat(getReading(BREAKER)).isEqualTo(Reading.OPEN);
+        assertThat(findDiskAlarm().elements()).containsExactly(getOwner());
+        disk.clearFaults();
+        disk.setMaxLatencyNs(1_000);
+        waitUntil(() -> findDiskAlarm() == null || findDiskAlarm().elements().isEmpty());
+    }
+
+    private Alarm findDiskAlarm() {
+        return cluster.log.getState().findAlarm(AlarmCode.GATEWAY_DISK_FAILED, Alarm.NO_STATION);
+    }
+
     @Test
     void takeoverVoidsPermitsAndExplainsTheQuarantineButDeliversAnOpening() {
         startCluster(1, Map.of("eventQueue", "shared", "maxCacheAgeMs", 10_000));
@@ -54,8 +137,14 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
         cluster.runForMs(1_000);
         assertThat(cluster.field.getDeviceState(BREAKER).closed()).isFalse();
         assertThat(getReading(BREAKER).isUnknown()).isTrue();
-        assertThat(getLink().problems().get(getOwner()))
-                .contains("no reply counts for 27 s", "maxCacheAgeMs", "eventQueue");
+        assertThat(submitCommand("A.PROBE", Action.CLOSE, false).reasons())
+                .anySatisfy(reason -> assertThat(reason.message())
+                        .contains(
+                                "retry when",
+                                "may have lost events",
+                                "its replies count in 26 s",
+                                "maxCacheAgeMs",
+                                "eventQueue"));
 
         waitUntil(this::isFresh);
         Decision dispatch = (Decision) cluster.group.awaitResult(cluster.group
@@ -108,24 +197,24 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
             assertThat(getReading("A.SPARE")).isEqualTo(Reading.OPEN);
         }
         assertThat(getOwner()).isNotEqualTo(replaced);
-        assertThat(describeMovements("A.SPARE"))
-                .containsExactly("CLOSE UNCOMMANDED EVENT", "OPEN UNCOMMANDED INFERRED");
+        assertThat(describeMovements("A.SPARE")).containsExactly("CLOSE UNCOMMANDED EVENT", "OPEN UNCOMMANDED EVENT");
     }
 
     @ParameterizedTest
-    @CsvSource({"exclusive, true", "shared, false"})
-    void onlyTheLeaseOfASharedQueueEndsAConnectionWithoutAQuorum(String eventQueue, boolean keepsStream) {
+    @CsvSource({"exclusive, 12000, true", "shared, 8000, true", "shared, 13000, false"})
+    void onlyASharedQueueLosesItsConnectionWithoutAQuorum(String eventQueue, long outageMs, boolean keepsStream) {
         startCluster(1, Map.of("eventQueue", eventQueue));
         var stream = cluster.log.getState().getOwnership().findOwner("A").stream();
         cluster.group.getReplicas().forEach(replica -> replica.getProcess().pause());
-        cluster.runForMs(2_200);
+        cluster.runForMs(5_000);
         cluster.fieldEvents.clear();
-        cluster.runForMs(10_000);
-
+        cluster.runForMs(outageMs - 5_000);
         assertThat(cluster.fieldEvents.stream()
-                        .anyMatch(event -> event instanceof FieldEvent.EchoSent echo
-                                && echo.station().equals("A")))
-                .isEqualTo(keepsStream);
+                                .filter(event -> event instanceof FieldEvent.EchoSent echo
+                                        && echo.station().equals("A"))
+                                .count()
+                        > 5)
+                .isEqualTo(eventQueue.equals("exclusive"));
         cluster.group.getReplicas().forEach(replica -> replica.getProcess().resume());
         cluster.runForMs(3_000);
         waitUntil(this::isFresh);
@@ -168,11 +257,115 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
                 .isEmpty();
     }
 
+    /** The cache lags by 5 s, which the profile denies. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void lateContradictionOfAnIsolatedOwnerMakesThePointUnknown(int acknowledgementWindow) {
+        startCluster(
+                1,
+                Map.of("maxCacheAgeMs", 0, "link", new LinkParameters(12, acknowledgementWindow, 30, 15, 10, 20)),
+                OutstationBehavior.STATION_WIDE_CACHE);
+        String replaced = getOwner();
+        isolateGateway(replaced);
+        cluster.moveDevice("A.Q8", ControlMessages.Indication.CLOSED);
+        waitUntil(() -> !getOwner().equals(replaced) && isFresh());
+
+        cluster.world.heal();
+        cluster.runForMs(500);
+
+        for (int step = 0; step < 50; step++) {
+            assertThat(getReading("A.Q8")).isNotEqualTo(Reading.OPEN);
+            cluster.runForMs(100);
+        }
+        assertThat(getReading("A.Q8")).isEqualTo(Reading.CLOSED);
+        assertThat(cluster.log.getState().getOwnership().findOwner("A").contradictions())
+                .isEmpty();
+    }
+
+    /** The cache lags by 5 s, which the profile denies. */
+    @Test
+    void movementBeforeTheFenceStaysContradicted() {
+        startCluster(1, Map.of("maxCacheAgeMs", 0), OutstationBehavior.SHARED_QUEUE, OutstationBehavior.LAGGING_IMAGE);
+        cluster.getGatewayProcess(getOwner()).kill();
+        cluster.runForMs(16_000);
+
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.INTERMEDIATE);
+        cluster.runForMs(100);
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.CLOSED);
+
+        for (int step = 0; step < 70; step++) {
+            cluster.runForMs(100);
+            assertThat(getReading("A.SPARE")).isNotEqualTo(Reading.OPEN);
+        }
+        assertThat(getReading("A.SPARE")).isEqualTo(Reading.CLOSED);
+    }
+
+    /** The station queues the trip for the dead connection, unless that is closed by the fence. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1_000, 1_500})
+    void outstationEndsTheConnectionOfAnOwnerWithoutPowerBeforeTheFence(int delayMs) {
+        startCluster(
+                1,
+                Map.of("maxCacheAgeMs", 0, "link", new LinkParameters(12, 2 + delayMs / 500, 30, 15, 10, 20)),
+                OutstationBehavior.SHARED_QUEUE);
+        cluster.runForMs(delayMs);
+        String failed = getOwner();
+        cutGatewayPower(failed);
+        waitUntil(() -> !getOwner().equals(failed) && isFresh());
+
+        tripAndReclose(5);
+        cluster.runForMs(200);
+
+        assertThat(describeMovements(BREAKER)).containsExactly("OPEN UNCOMMANDED EVENT", "CLOSE UNCOMMANDED EVENT");
+    }
+
+    @Test
+    void defaultEventQueueAttestsNoHandover() {
+        Map<String, Object> settings = new HashMap<>(Map.of("singleActiveConnection", true, "maxCacheAgeMs", 3_000));
+        settings.put("eventQueue", null);
+        startCluster(1, settings);
+        String stopped = getOwner();
+
+        cluster.stopGateway(stopped, 5_000);
+
+        assertThat(waitUntil(() -> !getOwner().equals(stopped) && isFresh())).isGreaterThan(3_000);
+    }
+
+    /** The cache shows the breaker closed throughout, and only the standby receives the reclose. */
+    @Test
+    void eventAtTheListeningStandbyEndsAContradiction() {
+        startCluster(1, Map.of("maxCacheAgeMs", 700), OutstationBehavior.CACHED_REPLIES);
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN);
+        cluster.runForMs(300);
+        assertThat(cluster.log.getState().getOwnership().findOwner("A").contradictions())
+                .isNotEmpty();
+        cluster.getGatewayProcess(getOwner()).pause();
+
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.CLOSED);
+        cluster.runForMs(4_000);
+
+        assertThat(getReading(BREAKER)).isEqualTo(Reading.CLOSED);
+    }
+
     /** The stop falls before, between or after a trip and its reclose, which the cache shows 5 s later. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 600, 1_200, 1_800, 2_400, 3_500})
-    void plannedHandoverSkipsTheQuarantineAndBelievesNoCache(int stopDelayMs) {
-        startCluster(OutstationBehavior.LAGGING_IMAGE, OutstationBehavior.STATION_WIDE_CACHE);
+    @CsvSource({
+        "0, true",
+        "600, true",
+        "1200, true",
+        "1800, true",
+        "2400, true",
+        "3500, true",
+        "0, false",
+        "950, false",
+        "1800, false",
+        "3500, false"
+    })
+    void plannedHandoverSkipsTheQuarantineAndBelievesNoCache(int stopDelayMs, boolean isExclusive) {
+        startCluster(
+                OutstationBehavior.LAGGING_IMAGE,
+                isExclusive ? OutstationBehavior.STATION_WIDE_CACHE : OutstationBehavior.PULSE_QUALIFIER);
+        cluster.runForMs(isExclusive ? 0 : 1_000);
         String stopped = getOwner();
         cluster.world.schedule(MILLISECONDS.toNanos(stopDelayMs), () -> cluster.stopGateway(stopped, 5_000));
         cluster.world.schedule(SECONDS.toNanos(1), () -> cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN));

@@ -8,6 +8,7 @@ import ch.qos.logback.classic.Logger;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleModes;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -58,18 +59,15 @@ class RandomFaultSimulationTest {
                 seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.createMixed(seed, directory)));
     }
 
-    /** 18 seeds cover every behavior twice. Each third one declares a shared event queue, which needs the lease. */
+    /** 18 seeds cover every behavior twice. Those that evict no connection get a shared event queue, which needs the lease. */
     @Test
-    void keepsEveryPromiseWithOwningGateways(@TempDir Path directory) {
-        runSeeds(Integer.getInteger("simulation.seedCount", 18), seed -> {
-            Iec104Field field = Iec104Field.createMixed(seed, directory).withOwners();
-            return SimulationRun.runSeed(
-                    seed,
-                    RuleModes.DEFAULTS,
-                    seed % 3 == 2
-                            ? field.withSettings(Map.of("requireVerified", false, "eventQueue", "shared"))
-                            : field);
-        });
+    void keepsEveryPromiseWithSharedEventQueues(@TempDir Path directory) {
+        runSeeds(
+                Integer.getInteger("simulation.seedCount", 18),
+                seed -> SimulationRun.runSeed(
+                        seed,
+                        RuleModes.DEFAULTS,
+                        Iec104Field.createMixed(seed, directory, OutstationBehavior.SHARED_QUEUE)));
     }
 
     @Test

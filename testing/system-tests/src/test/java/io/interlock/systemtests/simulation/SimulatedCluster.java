@@ -168,7 +168,14 @@ final class SimulatedCluster {
         Network network = process.createNetwork(new Identity(Identity.Role.GATEWAY, gatewayId));
         Gateway gateway = new Gateway(
                 new GatewayConfiguration(
-                        gatewayId, Path.of(""), gatewayId + ":1", replicas, null, iec104.createConfiguration(), null),
+                        gatewayId,
+                        Path.of(""),
+                        null,
+                        gatewayId + ":1",
+                        replicas,
+                        null,
+                        iec104.createConfiguration(),
+                        null),
                 new Gateway.Environment(
                         process,
                         List.of(process),
@@ -177,11 +184,9 @@ final class SimulatedCluster {
                         world.createRandom(),
                         this::getWallTime,
                         new SimpleMeterRegistry(),
-                        iec104.hasOwners()
-                                ? new OwnerPath.Disk(
-                                        getGatewayDisk(gatewayId),
-                                        getGatewayDisk(gatewayId).createExecutor(process))
-                                : null));
+                        new OwnerPath.Disk(
+                                getGatewayDisk(gatewayId),
+                                getGatewayDisk(gatewayId).createExecutor(process))));
         gatewayById.put(gatewayId, gateway);
     }
 

@@ -59,7 +59,8 @@ public final class CheckCommand extends ClientCommand {
                                 TextFormats.formatColor(change.before()),
                                 TextFormats.formatColor(change.after()))));
         if (result.colorChanges().size() > MAX_PRINTED_CHANGES) {
-            effects.add("  and %d more sections".formatted(result.colorChanges().size() + result.omittedColorChangeCount() - MAX_PRINTED_CHANGES));
+            effects.add("  and %d more sections"
+                    .formatted(result.colorChanges().size() + result.omittedColorChangeCount() - MAX_PRINTED_CHANGES));
         }
         if (!result.loadsLost().isEmpty()) {
             effects.add("  Loads lost: " + String.join(", ", nameLoads(session, result.loadsLost())));

@@ -21,6 +21,11 @@ public final class MovementsCommand extends ClientCommand {
             .addColumn("ACTION", Movement::action)
             .addColumn("CAUSE", Movement::cause)
             .addColumn("USER", Movement::user)
+            .addColumn(
+                    "SOURCE",
+                    movement ->
+                            movement.source() == null ? null : movement.source().certainty())
+            .addColumn("STATION TIME", MovementsCommand::findStationTime)
             .addColumn("OMITTED BEFORE", Movement::omittedCount);
 
     @Mixin
@@ -36,5 +41,10 @@ public final class MovementsCommand extends ClientCommand {
         return printReply(
                 session -> session.getSupervision().searchMovements(filters),
                 page -> SwitchEventOptions.appendCursor(MOVEMENTS.formatRows(page.movements()), page.nextCursor()));
+    }
+
+    private static @Nullable Instant findStationTime(Movement movement) {
+        Long timeTagMs = movement.source() == null ? null : movement.source().timeTagMs();
+        return timeTagMs == null ? null : Instant.ofEpochMilli(timeTagMs);
     }
 }

@@ -2,21 +2,27 @@ package io.interlock.cli.client;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import io.interlock.cli.probe.ProbeReport;
 import io.interlock.client.Session;
 import io.interlock.core.api.StationLink;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
 import io.interlock.protocol.http.StationSummary;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Shows the grid overview and the state of one station. */
 @AutoService(Subcommand.class)
-@Command(name = "stations", description = "List the stations, show one, or list the ages of their links.")
+@Command(
+        name = "stations",
+        description = "List the stations, show one, list the ages of their links, or measure a profile.")
 public final class StationsCommand extends ClientCommand {
     static final Table<StationSummary> STATIONS = new Table<StationSummary>()
             .addColumn("STATION", StationSummary::id)
@@ -56,15 +62,34 @@ public final class StationsCommand extends ClientCommand {
                         .addColumn("ACTIVE", StationLink::activeGateway)
                         .addColumn(
                                 "PROBLEMS",
-                                link -> link.problems().values().stream()
+                                link -> Stream.concat(formatQuarantine(link), link.problems().values().stream())
                                         .distinct()
                                         .toList()));
+    }
+
+    @Command(
+            name = "probe",
+            description =
+                    "Measure eventQueue, maxCacheAgeMs and mirrorsOriginator of an IEC 104 station that no gateway serves. It sends no command.")
+    int probeStation(@Mixin StationProbeOptions options) {
+        int exitCode = options.hasNoCluster
+                ? ExitCode.OK
+                : runWithSession(session -> {
+                    options.requireNoGateway(session);
+                    return ExitCode.OK;
+                });
+        if (exitCode != ExitCode.OK) {
+            return exitCode;
+        }
+        ProbeReport report = options.measureProfile(this::printDiagnostic);
+        return printResult(report, StationProbeOptions::formatReport, report.isComplete());
     }
 
     static Stream<String> formatStation(StationColoring station) {
         List<String> lines = new ArrayList<>();
         lines.add("Station %s is %s at version %d"
                 .formatted(station.station(), station.link().status(), station.networkVersion()));
+        formatQuarantine(station.link()).map(text -> "Unknown: " + text).forEach(lines::add);
         formatProblems(station.station(), station.link().problems()).forEach(lines::add);
         lines.add("Readings:");
         station.readings().forEach((point, reading) -> lines.add("  %-18s %s".formatted(reading, point)));
@@ -73,6 +98,12 @@ public final class StationsCommand extends ClientCommand {
                 .forEach(
                         (section, color) -> lines.add("  %-18s %s".formatted(TextFormats.formatColor(color), section)));
         return lines.stream();
+    }
+
+    private static Stream<String> formatQuarantine(StationLink link) {
+        return Stream.ofNullable(link.quarantine())
+                .map(quarantine -> quarantine.describeWait(
+                        "its replies count from " + Instant.ofEpochMilli(quarantine.endWallTimeMs())));
     }
 
     private static Stream<String> formatProblems(String station, Map<String, String> problemsByGateway) {

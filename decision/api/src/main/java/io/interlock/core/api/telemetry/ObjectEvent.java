@@ -16,6 +16,10 @@ public record ObjectEvent(
     /** The {@code rawValue} for reports that contradict each other. No reply agrees with it. */
     public static final int UNCONFIRMED_VALUE = Integer.MIN_VALUE;
 
+    public static final int OPEN_VALUE = 1;
+    public static final int CLOSED_VALUE = 2;
+    public static final int INTERMEDIATE_VALUE = 3;
+
     public ObjectEvent(String point, int address, int rawValue) {
         this(point, address, rawValue, false);
     }

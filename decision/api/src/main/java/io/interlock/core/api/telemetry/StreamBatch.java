@@ -9,9 +9,15 @@ import java.util.List;
  *
  * @param runId the random id of that process, which may have ended
  * @param marks each is valid once all of {@code records} are applied
+ * @param wallTimeMs the gateway's wall clock at the upload, which only relates readings to the time tags of events
  */
 @SinceLevel(StreamRecord.FORMAT_LEVEL)
-public record StreamBatch(long runId, long firstIndex, List<StreamRecord> records, List<Mark> marks) {
+public record StreamBatch(long runId, long firstIndex, List<StreamRecord> records, List<Mark> marks, long wallTimeMs) {
+    /** Creates a batch that has not been uploaded. */
+    public StreamBatch(long runId, long firstIndex, List<StreamRecord> records) {
+        this(runId, firstIndex, records, List.of(), 0);
+    }
+
     /**
      * The watermark of one stream. Without {@code hasReadings} the station is in quarantine, and it only relates the two clocks.
      */

@@ -82,10 +82,7 @@ public final class SafetyChecker {
         this.model = topology.getModel();
         modes = state.getRuleModes();
         this.logTimeMs = logTimeMs;
-        evaluator = new CommandEvaluator(
-                topology,
-                modes,
-                point -> tables.stations().getAgeMs(topology.getModel().getPointStation(point), logTimeMs));
+        evaluator = new CommandEvaluator(topology, modes, new StationAges(tables, logTimeMs));
         releaseCheck = checksReleases ? new ReleaseCheck(state, topology, evaluator) : null;
     }
 

@@ -1,5 +1,7 @@
 package io.interlock.core.state.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.MovementSource;
 import io.interlock.core.api.MovementSource.Certainty;
 import io.interlock.core.api.Reading;
@@ -8,6 +10,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.ownership.SwitchEvents.Inference;
 import io.interlock.core.state.ownership.SwitchEvents.TaggedEvent;
+import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.OwnedStationWriter;
@@ -19,12 +22,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, for one entry, which events are movements, and how certain each movement is. A movement that may be a repetition is
- * recorded as such, and never dropped. Time tags identify events, but order nothing.
+ * Decides, for one entry, which events are movements, and how certain each movement is. An event that may be a repetition is
+ * recorded as such, unless its time tag shows that a recorded movement explains it. Tags never affect a reading.
  */
 final class MovementRecorder {
     /** Twice the time of a large general interrogation at 9.6 kbit/s. A later event of the same stream was not overtaken. */
     private static final long MAX_EVENT_DELAY_MS = 15_000;
+
+    /** A tag that is older than this against a later record may come from a wrong clock, and proves no order. */
+    private static final long MAX_TAG_LEAD_MS = 120_000;
 
     private final OwnershipTable table;
     private final NetworkTables tables;
@@ -40,6 +46,9 @@ final class MovementRecorder {
 
     private int nextChangeIndex;
 
+    /** Stations set their clocks by a gateway's, so that is nearer to their time tags than the leader's. */
+    private long gatewayWallTimeMs;
+
     MovementRecorder(
             OwnershipTable table,
             NetworkTables tables,
@@ -54,38 +63,106 @@ final class MovementRecorder {
         nextChangeIndex = transaction.getReportedChanges().size();
     }
 
+    void setGatewayWallTimeMs(long wallTimeMs) {
+        gatewayWallTimeMs = wallTimeMs;
+    }
+
     /** {@code isLate} is true if the event's stream is not the station's current one. */
     void applyEvent(int device, long streamId, StreamRecord.SwitchEvent event, boolean isLate) {
         SwitchEvents events = table.getEvents(event.device());
-        if (event.timeTagMs() != null) {
-            TaggedEvent tagged = new TaggedEvent(event.position(), event.timeTagMs());
-            if (events.taggedEvents().contains(tagged)) {
-                return;
-            }
-            events = events.addEvent(tagged);
-        }
-        Inference inference = events.inference();
-        if (inference != null && !isLate && transaction.getLogTimeMs() - inference.logTimeMs() > MAX_EVENT_DELAY_MS) {
-            inference = null;
-        }
-        table.storeEvents(
-                events.withInference(inference != null && inference.position() != event.position() ? inference : null));
-        Integer inferredIndex = inferredChangeIndexes.remove(device);
-        if (inferredIndex != null && inference != null && inference.position() == event.position()) {
-            transaction.setMovementSource(inferredIndex, new MovementSource(Certainty.EVENT, event.timeTagMs()));
-        }
-        Reading known = findKnownPosition(device);
-        if (known == null || known == toReading(event.position())) {
+        Long tagMs = event.timeTagMs();
+        if (tagMs != null && events.hasEvent(event.position(), tagMs)) {
             return;
         }
-        boolean mayBeRepeated = inference != null || (event.timeTagMs() == null && event.isInBacklog());
-        transaction.setMovementSource(
-                nextChangeIndex,
-                new MovementSource(mayBeRepeated ? Certainty.POSSIBLE : Certainty.EVENT, event.timeTagMs()));
-        writer.passPosition(device, streamId, event.position());
-        knownPositions.put(device, toReading(event.position()));
+        boolean mayBeOld = isLate || event.isInBacklog();
+        List<Inference> inferences = events.inferences().stream()
+                .filter(inference -> (tagMs == null || tagMs <= inference.wallTimeMs())
+                        && (mayBeOld || transaction.getLogTimeMs() - inference.logTimeMs() <= MAX_EVENT_DELAY_MS))
+                .toList();
+        TaggedEvent next = tagMs != null && mayBeOld && inferences.isEmpty() ? events.findNextEvent(tagMs) : null;
+        if (tagMs != null && next != null && (isLate || next.timeTagMs() - tagMs <= MAX_TAG_LEAD_MS)) {
+            applyEarlierEvent(device, streamId, event, next);
+            return;
+        }
+        boolean completesInference =
+                !inferences.isEmpty() && inferences.getFirst().position() == event.position();
+        boolean isOvertaken =
+                !inferences.isEmpty() && tagMs != null && inferences.getFirst().wallTimeMs() - tagMs <= MAX_TAG_LEAD_MS;
+        Integer inferredIndex = inferredChangeIndexes.remove(device);
+        if (inferredIndex != null && completesInference && inferences.size() == 1) {
+            transaction.setMovementSource(inferredIndex, new MovementSource(Certainty.EVENT, tagMs));
+        }
+        Reading known = findKnownPosition(device);
+        boolean isNewMovement = known != null
+                && known != toReading(event.position())
+                && !isOvertaken
+                && !(completesInference && inferences.size() > 1);
+        events = events.withInferences(inferences.subList(completesInference ? 1 : 0, inferences.size()));
+
+        table.storeEvents(
+                tagMs == null
+                        ? events
+                        : events.addEvent(
+                                new TaggedEvent(event.position(), tagMs, isNewMovement || completesInference)));
+        if (isNewMovement) {
+            if (event.isCommanded()) {
+                writer.proveAttribution(device, event.position());
+            }
+            boolean mayBeRepeated = !inferences.isEmpty() || (tagMs == null && event.isInBacklog());
+            passPosition(
+                    device,
+                    streamId,
+                    event.position(),
+                    new MovementSource(mayBeRepeated ? Certainty.POSSIBLE : Certainty.EVENT, tagMs));
+        }
+    }
+
+    /** Applies a tagged {@code event} that arrives after the later {@code next}. It adds a change and a change back, or nothing. */
+    private void applyEarlierEvent(int device, long streamId, StreamRecord.SwitchEvent event, TaggedEvent next) {
+        boolean hasSamePosition = event.position() == next.position();
+        boolean isMovement = hasSamePosition == next.isMovement();
+        SwitchEvents events = table.getEvents(event.device())
+                .markMovement(next, !hasSamePosition)
+                .addEvent(new TaggedEvent(event.position(), requireNonNull(event.timeTagMs()), isMovement));
+        Reading known = findKnownPosition(device);
+        if (isMovement && !hasSamePosition && known != null) {
+            for (Position position : known == Reading.OPEN
+                    ? List.of(Position.CLOSED, Position.OPEN)
+                    : List.of(Position.OPEN, Position.CLOSED)) {
+                if (findKnownPosition(device) != toReading(position)) {
+                    passPosition(
+                            device,
+                            streamId,
+                            position,
+                            new MovementSource(
+                                    Certainty.EVENT,
+                                    position == event.position() ? event.timeTagMs() : Long.valueOf(next.timeTagMs())));
+                }
+            }
+        }
+        inferredChangeIndexes.remove(device);
+        table.storeEvents(events);
+    }
+
+    private void passPosition(int device, long streamId, Position position, MovementSource source) {
+        transaction.setMovementSource(nextChangeIndex, source);
+        writer.passPosition(device, streamId, position);
+        knownPositions.put(device, toReading(position));
         nextChangeIndex++;
         recordReadings();
+    }
+
+    /**
+     * Call it when {@code station} gets a new stream, which the confirmations of earlier commands cannot precede. A close still explains
+     * its movement unless the breaker has tripped, because only an auto-reclose closes a breaker by itself.
+     */
+    void attributeRunningCloses(String station) {
+        for (int device : writer.listCommandedDevices(station).toIntArray()) {
+            if (findKnownPosition(device) == Reading.OPEN
+                    && !OpenSwitches.mayAutoReclose(supervision, tables, device, transaction.getLogTimeMs())) {
+                writer.proveAttribution(device, Position.CLOSED);
+            }
+        }
     }
 
     /** Marks the movements that the readings since the last call show. Call it after each change of readings. */
@@ -104,7 +181,7 @@ final class MovementRecorder {
                 inferredChangeIndexes.put(change.point(), nextChangeIndex);
                 Position position = change.current() == Reading.OPEN ? Position.OPEN : Position.CLOSED;
                 table.storeEvents(table.getEvents(model.getPoints().getId(change.point()))
-                        .withInference(new Inference(position, transaction.getLogTimeMs())));
+                        .addInference(new Inference(position, transaction.getLogTimeMs(), gatewayWallTimeMs)));
             }
         }
     }

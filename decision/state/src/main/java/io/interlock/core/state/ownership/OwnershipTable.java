@@ -6,6 +6,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -21,15 +22,24 @@ public final class OwnershipTable {
     private PSortedMap<String, StationOwner> ownersByStation = TreePMap.empty();
     private PSortedMap<Long, RunCursor> cursorsByRun = TreePMap.empty();
     private PSortedMap<String, SwitchEvents> eventsByDevice = TreePMap.empty();
+    private RelayTable relayTable;
+    private @Nullable RestoreWindow restoreWindow;
 
     /** The number of applied records of one gateway process, as of {@code networkVersion}. */
     public record RunCursor(long runId, long recordCount, long networkVersion) {}
 
     /** The stored form. */
-    public record Snapshot(List<StationOwner> owners, List<RunCursor> cursors, List<SwitchEvents> events) {}
+    public record Snapshot(
+            List<StationOwner> owners,
+            List<RunCursor> cursors,
+            List<SwitchEvents> events,
+            RelayTable.@Nullable Snapshot relays,
+            @Nullable RestoreWindow restoreWindow) {}
 
     public OwnershipTable(@Nullable Snapshot snapshot) {
+        relayTable = new RelayTable(snapshot == null ? null : snapshot.relays());
         if (snapshot != null) {
+            restoreWindow = snapshot.restoreWindow();
             snapshot.owners().forEach(this::storeOwner);
             snapshot.cursors().forEach(this::storeCursor);
             snapshot.events().forEach(this::storeEvents);
@@ -41,14 +51,30 @@ public final class OwnershipTable {
         copy.ownersByStation = ownersByStation;
         copy.cursorsByRun = cursorsByRun;
         copy.eventsByDevice = eventsByDevice;
+        copy.relayTable = relayTable.copy();
+        copy.restoreWindow = restoreWindow;
         return copy;
     }
 
     /** Returns null while the table is empty. */
     public @Nullable Snapshot createSnapshot() {
-        return ownersByStation.isEmpty() && cursorsByRun.isEmpty() && eventsByDevice.isEmpty()
+        RelayTable.Snapshot relays = relayTable.createSnapshot();
+        return relays == null
+                        && restoreWindow == null
+                        && ownersByStation.isEmpty()
+                        && cursorsByRun.isEmpty()
+                        && eventsByDevice.isEmpty()
                 ? null
-                : new Snapshot(listOwners(), List.copyOf(cursorsByRun.values()), List.copyOf(eventsByDevice.values()));
+                : new Snapshot(
+                        listOwners(),
+                        List.copyOf(cursorsByRun.values()),
+                        List.copyOf(eventsByDevice.values()),
+                        relays,
+                        restoreWindow);
+    }
+
+    public RelayTable getRelayTable() {
+        return relayTable;
     }
 
     public @Nullable StationOwner findOwner(String station) {
@@ -68,6 +94,28 @@ public final class OwnershipTable {
     /** The lost entries may have replaced any stream. */
     public void applyRestore() {
         listOwners().forEach(owner -> storeOwner(owner.withStream(null)));
+        relayTable.applyRestore();
+    }
+
+    /** Call it for a restore at {@code restoreLogTimeMs}, once the format level has owners. */
+    public void startRestoreWindow(long restoreLogTimeMs) {
+        restoreWindow = new RestoreWindow(restoreLogTimeMs, Map.of());
+    }
+
+    /** Call it when log time has advanced by {@code jumpMs} in an unknown time. */
+    public void applyTimeJump(long jumpMs) {
+        if (restoreWindow != null) {
+            restoreWindow = restoreWindow.shiftOrigin(jumpMs);
+        }
+    }
+
+    /** Returns null unless the cluster has been restored. */
+    public @Nullable RestoreWindow findRestoreWindow() {
+        return restoreWindow;
+    }
+
+    void storeRestoreWindow(RestoreWindow window) {
+        restoreWindow = window;
     }
 
     /** Removes what refers to a station or point that {@code model} lacks. */
@@ -101,6 +149,10 @@ public final class OwnershipTable {
         ownersByStation = ownersByStation.plus(owner.station(), owner);
     }
 
+    void removeOwner(String station) {
+        ownersByStation = ownersByStation.minus(station);
+    }
+
     void storeCursor(RunCursor cursor) {
         cursorsByRun = cursorsByRun.plus(cursor.runId(), cursor);
         if (cursorsByRun.size() > MAX_RUNS) {
@@ -112,12 +164,13 @@ public final class OwnershipTable {
     }
 
     SwitchEvents getEvents(String device) {
-        return requireNonNullElse(eventsByDevice.get(device), new SwitchEvents(device, List.of(), null));
+        return requireNonNullElse(eventsByDevice.get(device), new SwitchEvents(device, List.of(), List.of(), null));
     }
 
     void storeEvents(SwitchEvents events) {
-        eventsByDevice = events.taggedEvents().isEmpty() && events.inference() == null
-                ? eventsByDevice.minus(events.device())
-                : eventsByDevice.plus(events.device(), events);
+        eventsByDevice =
+                events.taggedEvents().isEmpty() && events.inferences().isEmpty() && events.lastStreamId() == null
+                        ? eventsByDevice.minus(events.device())
+                        : eventsByDevice.plus(events.device(), events);
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stream the only one that changes readings; null until the owner starts it, and after a gap in its records
  * @param contradictions at most one for each contact of the station, each with a value. They outlast grants
  * @param handover the record that made this grant, until the owner starts a stream
+ * @param recentStreamIds those of the latest streams of all owners, oldest first
  */
 public record StationOwner(
         String station,
@@ -20,7 +21,10 @@ public record StationOwner(
         long epoch,
         @Nullable CurrentStream stream,
         List<Contradiction> contradictions,
-        StreamRecord.@Nullable Handover handover) {
+        StreamRecord.@Nullable Handover handover,
+        List<Long> recentStreamIds) {
+    private static final int MAX_RECENT_STREAMS = 16;
+
     /** A stream, and the gateway process that writes it. */
     public record CurrentStream(long runId, long streamId) {}
 
@@ -30,11 +34,27 @@ public record StationOwner(
 
     /** Also ends the continuity of a handover. */
     StationOwner withStream(@Nullable CurrentStream newStream) {
-        return new StationOwner(station, gateway, epoch, newStream, contradictions, null);
+        List<Long> streamIds = newStream == null
+                ? recentStreamIds
+                : Stream.concat(
+                                recentStreamIds.stream().skip(recentStreamIds.size() < MAX_RECENT_STREAMS ? 0 : 1),
+                                Stream.of(newStream.streamId()))
+                        .toList();
+        return new StationOwner(station, gateway, epoch, newStream, contradictions, null, streamIds);
+    }
+
+    /** Returns true if {@code streamId} is known to have started after {@code otherStreamId}. */
+    boolean isLaterStream(long streamId, long otherStreamId) {
+        int otherIndex = recentStreamIds.lastIndexOf(otherStreamId);
+        return otherIndex >= 0 && recentStreamIds.lastIndexOf(streamId) > otherIndex;
     }
 
     StationOwner withContradictions(List<Contradiction> newContradictions) {
-        return new StationOwner(station, gateway, epoch, stream, newContradictions, handover);
+        return new StationOwner(station, gateway, epoch, stream, newContradictions, handover, recentStreamIds);
+    }
+
+    boolean hasContradiction(String point) {
+        return contradictions.stream().anyMatch(other -> other.point().equals(point));
     }
 
     StationOwner applyContradiction(Contradiction change) {

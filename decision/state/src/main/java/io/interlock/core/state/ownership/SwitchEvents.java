@@ -1,39 +1,76 @@
 package io.interlock.core.state.ownership;
 
 import io.interlock.core.model.Position;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What tells a new movement of one switch from a repeated or overtaken event.
+ * What tells a new movement of one switch from a repeated or overtaken event. Each list has the latest {@link #MAX_COUNT}, oldest first.
  *
- * @param taggedEvents the latest {@link #MAX_TAGGED_EVENTS}, oldest first
- * @param inference the last movement, if only a reading has shown it
+ * @param inferences the movements that only readings have shown
+ * @param lastStreamId that of the last event that was not late
  */
 public record SwitchEvents(
         String device,
         List<TaggedEvent> taggedEvents,
-        @Nullable Inference inference) {
-    static final int MAX_TAGGED_EVENTS = 32;
+        List<Inference> inferences,
+        @Nullable Long lastStreamId) {
+    private static final int MAX_COUNT = 32;
 
-    /** An event with a valid time tag. */
-    public record TaggedEvent(Position position, long timeTagMs) {}
+    /**
+     * An event with a valid time tag.
+     *
+     * @param isMovement false if the recorded movements have the switch in {@code position} before it too
+     */
+    public record TaggedEvent(Position position, long timeTagMs, boolean isMovement) {}
 
-    /** A movement to {@code position} whose event has not arrived. */
-    public record Inference(Position position, long logTimeMs) {}
+    /** A movement to {@code position} whose event has not arrived, with the log time of its entry and the wall time of its upload. */
+    public record Inference(Position position, long logTimeMs, long wallTimeMs) {}
 
-    SwitchEvents addEvent(TaggedEvent event) {
-        return new SwitchEvents(
-                device,
-                Stream.concat(
-                                taggedEvents.stream().skip(taggedEvents.size() < MAX_TAGGED_EVENTS ? 0 : 1),
-                                Stream.of(event))
-                        .toList(),
-                inference);
+    boolean hasEvent(Position position, long timeTagMs) {
+        return taggedEvents.stream().anyMatch(event -> event.position() == position && event.timeTagMs() == timeTagMs);
     }
 
-    SwitchEvents withInference(@Nullable Inference newInference) {
-        return new SwitchEvents(device, taggedEvents, newInference);
+    /** Returns the event with the earliest tag after {@code timeTagMs}. */
+    @Nullable
+    TaggedEvent findNextEvent(long timeTagMs) {
+        return taggedEvents.stream()
+                .filter(event -> event.timeTagMs() > timeTagMs)
+                .min(Comparator.comparingLong(TaggedEvent::timeTagMs))
+                .orElse(null);
+    }
+
+    SwitchEvents addEvent(TaggedEvent event) {
+        return new SwitchEvents(device, appendElement(taggedEvents, event), inferences, lastStreamId);
+    }
+
+    SwitchEvents markMovement(TaggedEvent event, boolean isMovement) {
+        TaggedEvent marked = new TaggedEvent(event.position(), event.timeTagMs(), isMovement);
+        return new SwitchEvents(
+                device,
+                taggedEvents.stream()
+                        .map(other -> other.equals(event) ? marked : other)
+                        .toList(),
+                inferences,
+                lastStreamId);
+    }
+
+    SwitchEvents addInference(Inference inference) {
+        return withInferences(appendElement(inferences, inference));
+    }
+
+    SwitchEvents withInferences(List<Inference> newInferences) {
+        return new SwitchEvents(device, taggedEvents, List.copyOf(newInferences), lastStreamId);
+    }
+
+    SwitchEvents withLastStream(long streamId) {
+        return new SwitchEvents(device, taggedEvents, inferences, streamId);
+    }
+
+    private static <T> List<T> appendElement(List<T> elements, T element) {
+        return Stream.concat(elements.stream().skip(elements.size() < MAX_COUNT ? 0 : 1), Stream.of(element))
+                .toList();
     }
 }

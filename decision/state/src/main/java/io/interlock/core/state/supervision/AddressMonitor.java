@@ -6,11 +6,14 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.RelayedCommand;
+import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.supervision.AddressEvidence.Suspicion;
+import io.interlock.core.state.table.CommandProgress;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
@@ -48,7 +51,7 @@ final class AddressMonitor {
 
     /** A switch without a command has reached an end position, which it had left with {@code previous}. */
     private record Arrival(
-            int device, Action action, @Nullable Movement previous, boolean mayBeOutdated) {}
+            int device, Action action, @Nullable Movement previous, boolean mayBeOutdated, long earliestDepartureMs) {}
 
     AddressMonitor(Supervision supervision, NetworkTables tables, Transaction transaction) {
         this.supervision = supervision;
@@ -168,7 +171,8 @@ final class AddressMonitor {
                 && (!getCommands(definition.station()).isEmpty()
                         || (evidence != null && evidence.isSuspected(definition.id())))
                 && isUncommanded(definition)) {
-            unexplainedArrivals.add(new Arrival(device, action, supervision.findLastMovement(device), mayBeOutdated));
+            unexplainedArrivals.add(new Arrival(
+                    device, action, supervision.findLastMovement(device), mayBeOutdated, earliestDepartureMs));
         }
         List<AwaitedCommand> commands = getCommands(definition.station()).stream()
                 .filter(command -> command.device().equals(definition.id()) && command.action() == action)
@@ -272,6 +276,7 @@ final class AddressMonitor {
             if (command.action() == arrival.action() && departureMs <= startMs) {
                 isChattering = false;
                 if (!arrival.mayBeOutdated()
+                        && !mayPrecedeCommand(arrival, command)
                         && transaction.getLogTimeMs() - startMs
                                 <= windows.computeOperatingWindowMs(command.device(), command.synchronize())
                         && isUnmoved(command)) {
@@ -288,6 +293,20 @@ final class AddressMonitor {
                             && transaction.getLogTimeMs() <= suspicion.deadlineMs())
                     .forEach(suspicion -> withdrawSuspicion(device.station(), suspicion));
         }
+    }
+
+    /**
+     * Returns true if the station lagged when {@code command} was dispatched, and has not accepted it. The movement may then be older than
+     * the command, which may never have arrived.
+     */
+    private boolean mayPrecedeCommand(Arrival arrival, AwaitedCommand command) {
+        return transaction.getFormatLevel() >= StreamRecord.FORMAT_LEVEL
+                && !command.relayed()
+                && CommandWindows.getStartMs(command) - arrival.earliestDepartureMs() > StationLink.MAX_AGE_MS
+                && tables.permits().getPermitsInField(model.getPoints().requireIndex(command.device())).stream()
+                        .map(TrackedPermit::progress)
+                        .noneMatch(progress ->
+                                progress != null && progress.attribution() == CommandProgress.Attribution.PROVEN);
     }
 
     /** Releases the point of {@code suspicion}, and the commanded switch too unless another point is suspected because of it. */

@@ -97,8 +97,7 @@ final class MovementTracker {
     private void trackAutoReclose(int device, @Nullable Movement lastMovement) {
         if (transaction.getFormatLevel() >= CommandProgress.FORMAT_LEVEL
                 && lastMovement != null
-                && isPossibleTrip(model.getSwitchKind(device), lastMovement.action(), lastMovement.cause())
-                && transaction.getLogTimeMs() - lastMovement.logTimeMs() <= MAX_RECLOSE_DELAY_MS
+                && mayAutoReclose(model.getSwitchKind(device), lastMovement, transaction.getLogTimeMs())
                 && !tables.permits().getPermitsInField(device).isEmpty()
                 && supervision.getCommissioning(lastMovement.station(), tables).isIec104()) {
             tables.permits().recordPossibleAutoReclose(device);
@@ -253,6 +252,12 @@ final class MovementTracker {
         return arrival.watermark() == null
                 ? transaction.getLogTimeMs()
                 : arrival.watermark().logTimeMs();
+    }
+
+    static boolean mayAutoReclose(SwitchKind kind, @Nullable Movement lastMovement, long logTimeMs) {
+        return lastMovement != null
+                && isPossibleTrip(kind, lastMovement.action(), lastMovement.cause())
+                && logTimeMs - lastMovement.logTimeMs() <= MAX_RECLOSE_DELAY_MS;
     }
 
     static boolean isPossibleTrip(SwitchKind kind, Action action, Movement.Cause cause) {

@@ -97,6 +97,12 @@ public final class OpenSwitches {
         return MovementTracker.isPossibleTrip(kind, movement.action(), movement.cause());
     }
 
+    /** Returns true if the last movement of {@code device} is a trip that an auto-reclose can still follow. */
+    public static boolean mayAutoReclose(Supervision supervision, NetworkTables tables, int device, long logTimeMs) {
+        return MovementTracker.mayAutoReclose(
+                tables.grid().getModel().getSwitchKind(device), supervision.findLastMovement(device), logTimeMs);
+    }
+
     /** Ends the releases of {@code station}, whose switches may have moved and returned without a record. */
     public static void endReleases(Supervision supervision, GridModel model, String station) {
         for (int point : model.getStationPoints(model.getStations().requireIndex(station))) {

@@ -76,6 +76,10 @@ public record CommandProgress(
         return new CommandProgress(false, attribution, targetTimeMs, travelStartMs, mayAutoReclose);
     }
 
+    CommandProgress markProven() {
+        return new CommandProgress(isPending, Attribution.PROVEN, targetTimeMs, travelStartMs, mayAutoReclose);
+    }
+
     CommandProgress markExhausted() {
         return new CommandProgress(isPending, Attribution.EXHAUSTED, targetTimeMs, travelStartMs, mayAutoReclose);
     }

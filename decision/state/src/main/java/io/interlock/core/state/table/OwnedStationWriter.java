@@ -1,5 +1,6 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Quarantine;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
@@ -7,15 +8,19 @@ import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.api.telemetry.StreamRecord;
+import io.interlock.core.kernel.network.RetainedReadings;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.table.StationStream.Coverage;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what the owner of a station reports to the readings and permits. The ids must be in the model. */
 public final class OwnedStationWriter {
     private final GridModel model;
+    private final RetainedReadings retainedReadings;
     private final StationTable stations;
     private final PermitTable permits;
     private final Transaction transaction;
@@ -23,6 +28,7 @@ public final class OwnedStationWriter {
 
     public OwnedStationWriter(NetworkTables tables, Transaction transaction) {
         model = tables.grid().getModel();
+        retainedReadings = tables.grid().getTopology().getRetainedReadings();
         stations = tables.stations();
         permits = tables.permits();
         this.transaction = transaction;
@@ -35,7 +41,8 @@ public final class OwnedStationWriter {
         StationStream stream = stations.getStream(station);
         for (int point : model.getStationPoints(station)) {
             if (!stations.getReported(point).isUnknown()) {
-                stations.setReported(point, Reading.UNCONFIRMED, transaction);
+                // UNCONFIRMED would be evidence of a change, and discard the value that permits retain.
+                stations.setReported(point, Reading.BAD_QUALITY, transaction);
             }
         }
         if (stream.isContiguous()) {
@@ -63,20 +70,49 @@ public final class OwnedStationWriter {
                         previous.pendingDevices(),
                         null,
                         null,
-                        maxCommandDelayMs,
-                        previous.problems()),
+                        // Until the first watermark, only this tells the stream from that of a station link.
+                        Math.max(1, maxCommandDelayMs),
+                        previous.problems(),
+                        null),
                 transaction);
     }
 
     public void endStream(String stationId) {
         int station = model.getStations().requireIndex(stationId);
-        stations.setStream(station, stations.getStream(station).withActiveGateway(null), transaction);
+        stations.setStream(
+                station, stations.getStream(station).withActiveGateway(null).withQuarantine(null), transaction);
+    }
+
+    public void startQuarantine(String stationId, StreamRecord.QuarantineStarted started) {
+        String cause = switch (started.cause()) {
+            case NEW_CONNECTION -> "a new connection to a gateway";
+            case OVERFLOW -> "an overflow of its event queue";
+            case RESTART -> "its restart";
+            case UNMATCHED_REPLY -> "a reply that fits no request";
+        };
+        StringJoiner remedy =
+                new StringJoiner(" or ", "", " would shorten that, if the station has it").setEmptyValue("");
+        if (started.cacheAgeMs() > 0) {
+            remedy.add("a lower maxCacheAgeMs");
+        }
+        if (started.fenceMs() > 0) {
+            remedy.add("an eventQueue other than 'shared'");
+        }
+        long durationMs = started.fenceMs() + started.cacheAgeMs();
+        var quarantine = new Quarantine(
+                "the station may have lost events at " + cause,
+                remedy.length() == 0 ? null : remedy.toString(),
+                transaction.getLogTimeMs() + durationMs,
+                transaction.getWallTimeMs() + durationMs);
+        int station = model.getStations().requireIndex(stationId);
+        stations.setStream(station, stations.getStream(station).withQuarantine(quarantine), transaction);
     }
 
     public void applyWatermark(String stationId, String gateway, Watermark watermark) {
         int station = model.getStations().requireIndex(stationId);
         StationStream stream = stations.getStream(station);
-        if (!gateway.equals(stream.activeGateway()) && stream.gateways().contains(gateway)) {
+        // The report of the link travels separately, and may follow.
+        if (!gateway.equals(stream.activeGateway())) {
             stations.setStream(station, stream.withActiveGateway(gateway), transaction);
         }
         applier.applyReport(createReport(stationId, null, List.of()).withWatermark(watermark));
@@ -123,8 +159,24 @@ public final class OwnedStationWriter {
         }
     }
 
+    /** Lets the commands that move {@code device} to {@code position} explain its next such movement, unless they have explained one. */
+    public void proveAttribution(int device, Position position) {
+        for (TrackedPermit tracked : permits.getPermitsInField(device)) {
+            if (tracked.getTargetReading() == (position == Position.OPEN ? Reading.OPEN : Reading.CLOSED)
+                    && tracked.getProgress().attribution() == CommandProgress.Attribution.UNPROVEN) {
+                permits.replaceProgress(
+                        tracked.withProgress(tracked.getProgress().markProven()));
+            }
+        }
+    }
+
+    public IntList listCommandedDevices(String stationId) {
+        return permits.getDevicesInField(model.getStations().requireIndex(stationId));
+    }
+
     /** Adds the change of {@code device} to {@code position}, and then the change back to its reported value. */
     public void passPosition(int device, long streamId, Position position) {
+        retainedReadings.recordReport(device, Reading.UNCONFIRMED);
         String stationId = model.getSwitch(device).station();
         applier.applyPassedPosition(
                 device, position, new StationReport(stationId, streamId, 0, 0, null, List.of(), List.of(), null));

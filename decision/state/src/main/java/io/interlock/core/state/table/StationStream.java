@@ -1,5 +1,6 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Quarantine;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
@@ -31,11 +32,12 @@ public record StationStream(
         @SinceLevel(2) @Nullable String activeGateway,
         @SinceLevel(2) @Nullable Long clockErrorMs,
         @SinceLevel(2) long maxCommandDelayMs,
-        @SinceLevel(2) Map<String, String> problems) {
+        @SinceLevel(2) Map<String, String> problems,
+        @SinceLevel(value = 5, omittable = true) @Nullable Quarantine quarantine) {
     private static final long ASSUMED_COMMAND_DELAY_MS = 10_000;
 
     static final StationStream INITIAL =
-            new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null, null, 0, Map.of());
+            new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null, null, 0, Map.of(), null);
 
     /** What the applied reports cover. Only a snapshot leads to {@link #COMPLETE}. */
     public enum Coverage {
@@ -96,7 +98,8 @@ public record StationStream(
                 activeGateway,
                 clockErrorMs,
                 maxCommandDelayMs,
-                problems);
+                problems,
+                quarantine);
     }
 
     /** Format level 1 does not report the command delay, so this assumes one and asks for a snapshot. */
@@ -112,7 +115,8 @@ public record StationStream(
                 activeGateway,
                 clockErrorMs,
                 ASSUMED_COMMAND_DELAY_MS,
-                problems);
+                problems,
+                quarantine);
     }
 
     StationStream withWatermark(Watermark newWatermark) {
@@ -127,7 +131,8 @@ public record StationStream(
                 activeGateway,
                 clockErrorMs,
                 maxCommandDelayMs,
-                problems);
+                problems,
+                quarantine);
     }
 
     StationStream withActiveGateway(@Nullable String gateway) {
@@ -142,7 +147,34 @@ public record StationStream(
                 gateway,
                 clockErrorMs,
                 maxCommandDelayMs,
-                problems);
+                problems,
+                quarantine);
+    }
+
+    StationStream withQuarantine(@Nullable Quarantine newQuarantine) {
+        return new StationStream(
+                coverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                watermark,
+                gateways,
+                pendingDevices,
+                activeGateway,
+                clockErrorMs,
+                maxCommandDelayMs,
+                problems,
+                newQuarantine);
+    }
+
+    /** Says why a station with a standard protocol is not fresh, or returns null if its gateways know no reason. */
+    public @Nullable String describeOutage(long logTimeMs) {
+        String problem = activeGateway == null
+                ? new TreeMap<>(problems).values().stream().findFirst().orElse(null)
+                : problems.get(activeGateway);
+        return quarantine != null && (problem == null || logTimeMs < quarantine.endLogTimeMs())
+                ? quarantine.describeWait(logTimeMs)
+                : problem;
     }
 
     StationStream withLink(String gateway, boolean isUp) {
@@ -164,7 +196,8 @@ public record StationStream(
                 isUp || !gateway.equals(activeGateway) ? activeGateway : null,
                 clockErrorMs,
                 maxCommandDelayMs,
-                problems);
+                problems,
+                isUp || !gateway.equals(activeGateway) ? quarantine : null);
     }
 
     /** An empty {@code problem} removes that of {@code gateway}. */
@@ -182,7 +215,8 @@ public record StationStream(
                 activeGateway,
                 clockErrorMs,
                 maxCommandDelayMs,
-                newProblems);
+                newProblems,
+                quarantine);
     }
 
     /** Returns false for a station with a standard protocol, which has an active gateway or a command delay. */

@@ -156,7 +156,8 @@ public final class StationTable {
                 stream.gateways(),
                 stream.pendingDevices(),
                 stream.activeGateway(),
-                stream.problems());
+                stream.problems(),
+                stream.quarantine());
     }
 
     byte[] getReportedCodes() {

@@ -1,5 +1,6 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Quarantine;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.kernel.storage.PagedByteArray;
 import io.interlock.core.kernel.storage.PagedLongArray;
@@ -47,7 +48,8 @@ final class StreamArray {
             List<String> pendingDevices,
             @Nullable String activeGateway,
             long maxCommandDelayMs,
-            Map<String, String> problems) {
+            Map<String, String> problems,
+            @Nullable Quarantine quarantine) {
         static Template of(StationStream stream) {
             return new Template(
                     stream.coverage(),
@@ -55,7 +57,8 @@ final class StreamArray {
                     stream.pendingDevices(),
                     stream.activeGateway(),
                     stream.maxCommandDelayMs(),
-                    stream.problems());
+                    stream.problems(),
+                    stream.quarantine());
         }
     }
 
@@ -98,7 +101,8 @@ final class StreamArray {
                 template.activeGateway(),
                 hasField(station, CLOCK_ERROR_MS) ? numbers.get(offset + CLOCK_ERROR_MS) : null,
                 template.maxCommandDelayMs(),
-                template.problems());
+                template.problems(),
+                template.quarantine());
     }
 
     @Nullable
@@ -123,11 +127,12 @@ final class StreamArray {
         return getTemplate(station).pendingDevices();
     }
 
-    /** Returns whether {@code stream} has the gateways and problems of the stored one. */
+    /** Returns whether {@code stream} has the gateways, problems and quarantine of the stored one. */
     boolean hasSameLinks(int station, StationStream stream) {
         Template template = getTemplate(station);
         return Objects.equals(stream.gateways(), template.gateways())
                 && Objects.equals(stream.problems(), template.problems())
+                && Objects.equals(stream.quarantine(), template.quarantine())
                 && Objects.equals(stream.activeGateway(), template.activeGateway());
     }
 

@@ -97,7 +97,8 @@ final class TelemetryApplier {
                 snapshot == null || snapshot.maxCommandDelayMs() == null
                         ? previous.maxCommandDelayMs()
                         : snapshot.maxCommandDelayMs(),
-                previous.problems());
+                previous.problems(),
+                snapshot == null ? previous.quarantine() : null);
         stations.setStream(station, stream, transaction);
         if (snapshot != null || report.watermark() != null) {
             // Either one restates every reading, which completes a command whose acknowledgement came after the move.

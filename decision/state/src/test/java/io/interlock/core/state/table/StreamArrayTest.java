@@ -2,6 +2,7 @@ package io.interlock.core.state.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Quarantine;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.state.table.StationStream.Coverage;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ class StreamArrayTest {
                 random.nextBoolean() ? null : "g1",
                 random.nextBoolean() ? null : random.nextLong(),
                 random.nextInt(2),
-                random.nextBoolean() ? Map.of() : Map.of("g1", "timeout"));
+                random.nextBoolean() ? Map.of() : Map.of("g1", "timeout"),
+                random.nextBoolean() ? null : new Quarantine("a gap", null, random.nextInt(2), 0));
     }
 }

@@ -1,0 +1,9 @@
+package io.interlock.gateway.relay;
+
+/** One message between a SCADA and an outstation, in their own protocol. */
+public interface RelayFrame {
+    byte[] getBytes();
+
+    /** Returns at least 1. */
+    int countObjects();
+}
