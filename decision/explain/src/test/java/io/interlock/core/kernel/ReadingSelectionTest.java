@@ -18,6 +18,7 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
@@ -70,13 +71,15 @@ class ReadingSelectionTest {
     /** D switches no charging current only while V reads LIVE. The tripped breaker X is outside that proof's support. */
     @Test
     void watchesNoProofThatNeedsALiveSensorAfterTheFirstTrip() {
-        Scenario line = new Scenario(new TestNetworkBuilder()
+        TestNetworkBuilder builder = new TestNetworkBuilder()
                 .addSensor("U", "a")
                 .addDisconnector("D", "a", "b", Position.CLOSED)
                 .addLine("L", "b", "c")
-                .addSensor("V", "c")
-                .addBreaker("X", "x", "y", Position.OPEN)
-                .buildDefinition());
+                .addSensor("V", "c");
+        for (int index = 0; index < 4 * Support.BLOCK_SIZE; index++) {
+            builder.addBreaker(index == 2 * Support.BLOCK_SIZE ? "X" : "B" + index, "x", "y" + index, Position.OPEN);
+        }
+        Scenario line = new Scenario(builder.buildDefinition());
         ReasonCode.CHECKED_CODES.stream()
                 .filter(ReasonCode::isRule)
                 .forEach(rule -> line.setMode(rule, RuleMode.DO_NOT_CHECK));
