@@ -35,6 +35,7 @@ final class TraceField {
     private final TraceTimeline events;
     private final Random random;
     private final GridModel model;
+    private final ModelDefinition definition;
     private final PhysicalGrid grid;
     private final BitSet silentStations = new BitSet();
 
@@ -48,8 +49,25 @@ final class TraceField {
         this.events = events;
         this.random = random;
         model = writer.getState().getModel();
-        grid = new PhysicalGrid(
-                model.getDefinition(), device -> model.getSwitch(device).normalPosition() == Position.CLOSED);
+        definition = sortNodes(model);
+        grid = new PhysicalGrid(definition, device -> model.getSwitch(device).normalPosition() == Position.CLOSED);
+    }
+
+    /** Returns the definition with its nodes in the order of {@code model}, so that the physics uses the same indices. */
+    private static ModelDefinition sortNodes(GridModel model) {
+        ModelDefinition original = model.getDefinition();
+        return new ModelDefinition(
+                original.format(),
+                original.stations(),
+                IntStream.range(0, model.getNodes().size())
+                        .mapToObj(model::getNode)
+                        .toList(),
+                original.switches(),
+                original.lines(),
+                original.transformers(),
+                original.sources(),
+                original.loads(),
+                original.voltageSensors());
     }
 
     boolean isLive(int node) {
@@ -61,13 +79,12 @@ final class TraceField {
     }
 
     void startBlackout() {
-        Outages outages = new Outages(model.getDefinition(), grid, this::tripBreaker);
+        Outages outages = new Outages(definition, grid, this::tripBreaker);
         outages.blackOutRegion(random);
         outages.splitGrid(random);
     }
 
     void startStorm(int silentPercent, int holdCount) {
-        ModelDefinition definition = model.getDefinition();
         Storm storm = Storm.generate(definition, silentPercent, random.nextLong());
         storm.getChangedPositions()
                 .forEach((id, position) -> moveDevice(model.getPoints().requireIndex(id), position == Position.CLOSED));
