@@ -1,7 +1,5 @@
 package io.interlock.benchmarks.state;
 
-import io.interlock.generator.StormEquipment;
-import java.util.function.Predicate;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
@@ -19,6 +17,7 @@ import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.ModelCodec;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -43,9 +43,9 @@ public final class StallTimings {
     private final Random random = new Random(1);
     private final ModelDefinition definition;
     private final List<EncodedModel> encodedModels;
-    private final InProcessLeader leader;
+    final InProcessLeader leader;
 
-    private StallTimings(int stationCount) {
+    StallTimings(int stationCount) {
         definition = StormEquipment.addToModel(GridGenerator.generate(stationCount, 1));
         encodedModels = List.of(ModelCodec.encodeModel(definition), ModelCodec.encodeModel(addSpareBay(definition)));
         leader = new InProcessLeader(encodedModels.getFirst(), models);
@@ -113,7 +113,9 @@ public final class StallTimings {
 
         Predicate<String> isReporting = station -> station.hashCode() % 2 == 0;
         leader.advanceTime(StationLink.MAX_AGE_MS / 2, isReporting);
-        measureStall("half of the stations turn stale", () -> leader.advanceTime(StationLink.MAX_AGE_MS / 2 + 1, isReporting));
+        measureStall(
+                "half of the stations turn stale",
+                () -> leader.advanceTime(StationLink.MAX_AGE_MS / 2 + 1, isReporting));
         measureStall("half of the stations turn fresh", () -> leader.advanceTime(1, station -> true));
         completeIndexes(leader.getState());
         if (round % 4 == 0) {
@@ -124,7 +126,7 @@ public final class StallTimings {
         }
     }
 
-    private static void completeIndexes(InterlockState state) {
+    static void completeIndexes(InterlockState state) {
         while (!StateQueries.updateIndexes(state)) {
             // Each call does a bounded part of the work.
         }
@@ -153,10 +155,13 @@ public final class StallTimings {
     }
 
     private Decision requestPermit(String user, boolean dispatch) {
+        return (Decision) leader.submitRequest(user, createCommand(dispatch));
+    }
+
+    Request createCommand(boolean dispatch) {
         ModelDefinition.Switch device = selectSwitch();
         Action action = device.normalPosition() == Position.OPEN ? Action.CLOSE : Action.OPEN;
-        return (Decision)
-                leader.submitRequest(user, new Request.Command("timing", device.id(), action, false, null, dispatch));
+        return new Request.Command("timing", device.id(), action, false, null, dispatch);
     }
 
     private void addHold() {
