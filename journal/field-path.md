@@ -72,6 +72,7 @@ It lost 283 of 834 trips on the default profile, against 63 of the exchange path
 | --- | --- | --- |
 | The simulator had no shared queue: its "shared" RTU gave each event to both connections, and kept none in between. That flattered two polling gateways. | | `SHARED_QUEUE`. On it the exchange path has wrong readings. |
 | A `perConnection` RTU repeats nothing, so the 2 s until a silent owner is replaced were lost. | A shorter timeout only narrows that. Uploading the standby's events at once needs the merger again, and puts them ahead of a command's confirmation. | **A listening standby.** It starts its connection, never polls, and keeps events in memory. At a grant it reports those since the last watermark, as a backlog. It has then seen every event for C, so the takeover needs no quarantine. |
+| After a loss of the leader, a gateway that had just reconnected could win over the one that had listened. Two closed connections within a minute started the backoff for a foreign master. | | The oldest standby is preferred, and only a single active connection can count as evicted. |
 | An expired lease closed the connection, so 2 s without a leader cost 25 s. | | **It only stops the acknowledgements.** The RTU then ends the connection within t1, as after a lost close. An outage under t2 causes no gap. |
 | A station that lags for both gateways looked like a dead link. Each grant closed the previous connection, so that none lasted. | Test frames from every standby all the time take a tenth of a 9.6 kbit/s line. | **The standby tests its link on request,** before it replaces an owner that is only silent. |
 
@@ -108,7 +109,15 @@ the connection report had a field that a level-4 leader rejects, which no simula
 `FieldPathComparison` with `-Dsimulation.seedCount=100`: one breaker trips and recloses during 60 s of random faults, 834 times in all for each row. The exchange path ran at 3569b03f.
 Times are simulated, and count only while there is a leader. A wrong reading is a known one that has differed from the breaker for 2.1 s, sampled every 20 ms.
 
-@TABLE@
+| RTU | Path | Lost trips | Surplus trips | Station not fresh, s | Wrong readings |
+| --- | --- | --- | --- | --- | --- |
+| `perConnection`, no cache | Exchange | 50 | 0 | 656 | 0 |
+| | Owner, first version | 93 | 2 | 909 | 0 |
+| | With the listening standby | 67 | 0 | 889 | 0 |
+| `exclusive`, image of 5 s ago | Exchange | 99 | 0 | 901 | 0 |
+| | Owner | 49 | 0 | 2,141 | 0 |
+| Default profile, a true shared queue, image of 5 s ago | Exchange | 206 | 1 | 641 | 2,879, in 79 seeds |
+| | Owner | 64 | 0 | 4,920 | 0 |
 
 Lost and surplus trips are differences of counts in each seed, so one can hide the other.
 

@@ -77,8 +77,13 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
 
     private ConnectionListener createController(Outstation outstation, OwnershipAgent ownership, EventLoop loop) {
         boolean isProxied = !outstation.listProxyAddresses().isEmpty();
-        ActivationAgent agent =
-                new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied, ownership);
+        ActivationAgent agent = new ActivationAgent(
+                loop,
+                activationClient,
+                outstation.listStationIds(),
+                isProxied,
+                outstation.getSettings().usesSingleActiveConnection(),
+                ownership);
         if (!isProxied) {
             return agent;
         }

@@ -1,5 +1,4 @@
 package io.interlock.gateway;
-import io.interlock.protocol.gateway.ReplicaToGateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -56,20 +56,21 @@ class Iec104BacklogTest extends AbstractIec104Test {
     }
 
     /** A successor would believe the cache at once. */
-@Test
-void handsOverOnlyOnceRepliesCannotPrecedeAnUnsupportedType() {
-station.sendEncodedAsdu(HexFormat.of().parseHex("04010300050001000002000000"));
-runForMs(100);
+    @Test
+    void handsOverOnlyOnceRepliesCannotPrecedeAnUnsupportedType() {
+        station.sendEncodedAsdu(HexFormat.of().parseHex("04010300050001000002000000"));
+        runForMs(100);
 
-leader.sendMessage(new ReplicaToGateway.Successor("A", "g2", 1, 0));
+        leader.sendMessage(new ReplicaToGateway.Successor("A", "g2", 1, 0));
 
-runForMs(9_500);
-assertThat(leader.listRecords(StreamRecord.Handover.class)).isEmpty();
-runForMs(1_500);
-assertThat(leader.listRecords(StreamRecord.Handover.class)).hasSize(1);
-}
+        runForMs(9_500);
+        assertThat(leader.listRecords(StreamRecord.Handover.class)).isEmpty();
+        runForMs(1_500);
+        assertThat(leader.listRecords(StreamRecord.Handover.class)).hasSize(1);
+    }
 
-@Test void reportsTheUnconfirmedPositionThatAnOverflowDiscards() {
+    @Test
+    void reportsTheUnconfirmedPositionThatAnOverflowDiscards() {
         sendPositions(InformationObject.DOUBLE_ON);
         signalOverflow();
         runForMs(650);

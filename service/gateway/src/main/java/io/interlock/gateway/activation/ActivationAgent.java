@@ -36,6 +36,7 @@ public final class ActivationAgent implements ConnectionListener {
     private final ActivationClient client;
     private final List<String> stations;
     private final boolean isProxied;
+    private final boolean isEvictable;
     private final OwnershipAgent ownership;
     private final DialSuspension suspension;
     private boolean isSuspensionReported;
@@ -47,17 +48,20 @@ public final class ActivationAgent implements ConnectionListener {
     private long lastAsduNs;
     private long lastLeaderlessActivationNs;
 
+    /** {@code isEvictable} is true if the STARTDT of another master can end the connection. */
     public ActivationAgent(
             EventLoop loop,
             ActivationClient client,
             List<String> stations,
             boolean isProxied,
+            boolean isEvictable,
             OwnershipAgent ownership) {
         this.ownership = ownership;
         this.loop = loop;
         this.client = client;
         this.stations = stations.stream().sorted().toList();
         this.isProxied = isProxied;
+        this.isEvictable = isEvictable;
         suspension = new DialSuspension(loop.getMonotonicTimeNs());
         lastLeaderlessActivationNs = loop.getMonotonicTimeNs() - LEADERLESS_ACTIVATION_INTERVAL_NS;
     }
@@ -128,6 +132,7 @@ public final class ActivationAgent implements ConnectionListener {
         suspension.recordConnection();
         channel = newChannel;
         connectionEpoch = newChannel.getEpoch();
+        startNs = loop.getMonotonicTimeNs();
         setPhase(Phase.STANDBY);
     }
 
@@ -154,7 +159,7 @@ public final class ActivationAgent implements ConnectionListener {
     public void onClose(boolean isClosedByStation) {
         channel = null;
         silenceTimer.cancel();
-        setPhase(isClosedByStation && phase.isStarted() ? Phase.ENDED_BY_STATION : Phase.DOWN);
+        setPhase(isEvictable && isClosedByStation && phase.isStarted() ? Phase.ENDED_BY_STATION : Phase.DOWN);
     }
 
     private void activateConnection() {

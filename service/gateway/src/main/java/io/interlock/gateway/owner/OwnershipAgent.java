@@ -192,6 +192,7 @@ public final class OwnershipAgent implements OutstationListener {
                 profile.eventQueue() == EventQueue.SHARED && timeouts.mayWithholdFrame() ? 1 : 0,
                 this::hasLease,
                 loop);
+        startListeningIfDue();
     }
 
     @Override
@@ -255,9 +256,7 @@ public final class OwnershipAgent implements OutstationListener {
     @Override
     public void onTimer(long nowNs) {
         checkOwnership();
-        if (profile.hasListeningStandby() && isGranted()) {
-            requireNonNull(connection).startListening();
-        }
+        startListeningIfDue();
         interpretersByStation.values().removeIf(ReadingInterpreter::isEnded);
         if (!hasHandedOver && usedGrantsByStation.size() > 1) {
             List.copyOf(usedGrantsByStation.keySet()).stream()
@@ -449,6 +448,12 @@ public final class OwnershipAgent implements OutstationListener {
 
     private @Nullable String findObstacle() {
         return path.getWriter().isFull() ? "this gateway cannot keep more uncommitted records" : null;
+    }
+
+    private void startListeningIfDue() {
+        if (profile.hasListeningStandby() && isGranted()) {
+            requireNonNull(connection).startListening();
+        }
     }
 
     private boolean isGranted() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One gateway's connection to an IEC 104 outstation that allows a single active connection.
  *
  * @param stations the sorted ids of the stations that share the connection; the first identifies the outstation
- * @param timeSinceStartNs the time since STARTDT was confirmed, if {@link Phase#isStarted}
+ * @param timeSinceStartNs the time since STARTDT was confirmed, if {@link Phase#isStarted}. For a standby, the age of its connection
  * @param isDialingSuspended true if a {@link ReplicaToGateway.DialControl} is in effect, and no earlier attempt is outstanding
  * @param needsGrant true if the gateway has started the connection without a leader, and no grant has adopted it
  * @param ownerConnectionEpoch that of the last connection, if the gateway starts one only as the owner of the stations
@@ -28,7 +28,7 @@ public record ConnectionState(
     /** A stage in the life cycle of the connection. */
     public enum Phase {
         DOWN,
-        /** Down, because the outstation closed the connection while it was started. */
+        /** Down, because the outstation closed its single active connection while that was started. */
         ENDED_BY_STATION,
         /** Connected, without STARTDT. */
         STANDBY,

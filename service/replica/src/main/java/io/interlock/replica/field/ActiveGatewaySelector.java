@@ -409,12 +409,14 @@ final class ActiveGatewaySelector {
         return member.isClosing == other.isClosing ? member.startNs - other.startNs > 0 : other.isClosing;
     }
 
+    /** The oldest connection may have listened to the most events that the previous owner has missed. */
     private @Nullable Member findStandbyMember() {
         return membersByGateway.values().stream()
                 .filter(member -> member.phase == Phase.STANDBY
                         && environment.isGatewayResponsive(member.gateway)
                         && environment.mayActivateGateway(member.gateway, stations.getFirst()))
-                .min(Comparator.comparing(member -> environment.hasFailedDisk(member.gateway)))
+                .min(Comparator.<Member, Boolean>comparing(member -> environment.hasFailedDisk(member.gateway))
+                        .thenComparing((first, second) -> Long.signum(first.startNs - second.startNs)))
                 .orElse(null);
     }
 

@@ -63,6 +63,26 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
         }
     }
 
+    /** The owner returns before a leader does, and has missed the trip. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void standbyThatHasListenedLongestTakesOver(boolean changesOwnerFirst) {
+        startCluster();
+        if (changesOwnerFirst) {
+            cluster.dropStationLinks("A", getOwner());
+            cluster.runForMs(3_000);
+        }
+        cluster.group.getReplicas().forEach(replica -> replica.getProcess().pause());
+        cluster.dropStationLinks("A", getOwner());
+        tripAndReclose(20);
+        cluster.runForMs(5_000);
+
+        cluster.group.getReplicas().forEach(replica -> replica.getProcess().resume());
+        cluster.runForMs(5_000);
+
+        assertThat(describeMovements(BREAKER)).isEqualTo(TRIP_AND_RECLOSE);
+    }
+
     /** No other gateway reaches the station, which repeats no event. */
     @Test
     void recordsATripThatOnlyTheDiskOfAnIsolatedGatewayHasKept() {
