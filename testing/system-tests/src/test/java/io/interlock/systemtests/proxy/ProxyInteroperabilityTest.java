@@ -59,6 +59,7 @@ class ProxyInteroperabilityTest {
                         address);
                 Session session = cluster.openSession("operator1");
                 cluster.waitForAllLinks();
+                assertProbeRefusesAServedStation(cluster);
                 String main = findActiveGateway(session);
                 cluster.sendSignal(main, "KILL");
                 String backup = waitUntil(
@@ -138,6 +139,15 @@ class ProxyInteroperabilityTest {
                                 "relayedTypes",
                                 List.of(112)))));
         return file;
+    }
+
+    private static void assertProbeRefusesAServedStation(TestCluster cluster) {
+        Path gatewayFile = cluster.getDirectory().resolve("g1/gateway.json");
+        Cli.Result result = Cli.runCommand(
+                "stations", "probe", "A", "--cluster", cluster.getDirectory(), "--gateway-config", gatewayFile);
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).contains("the gateways [g1, g2] serve station 'A'");
     }
 
     private static String findActiveGateway(Session session) {

@@ -39,10 +39,6 @@ final class EventSamples {
             this.value = value;
             this.arrivalNs = arrivalNs;
         }
-
-        boolean isEndPosition() {
-            return value == RawValue.toPosition(true) || value == RawValue.toPosition(false);
-        }
     }
 
     EventSamples(ConfiguredStation station, int maxSampleCount) {
@@ -116,8 +112,9 @@ final class EventSamples {
         }
         events.add(new SwitchEvent(contact.commonAddress(), object, nowNs));
         Sample skipped = openSamplesByContact.remove(contact);
-        hasSkippedChange |= skipped != null && skipped.isContradicted && skipped.isEndPosition();
-        if (countConfirmedChanges() < maxSampleCount) {
+        hasSkippedChange |= skipped != null && skipped.isContradicted;
+        boolean isEndPosition = value == RawValue.toPosition(true) || value == RawValue.toPosition(false);
+        if (isEndPosition && countConfirmedChanges() < maxSampleCount) {
             samples.add(new Sample(value, nowNs));
             openSamplesByContact.put(contact, samples.getLast());
         }
