@@ -51,6 +51,9 @@ final class ConflictCheck {
     /** Short proofs for this many obligations usually cost less than the coarse regions. */
     private static final int MAX_SHORT_PROOF_COUNT = 3;
 
+    /** Excluding this many permits one by one usually costs less than the coarse regions. */
+    private static final int MAX_UNWATCHED_COUNT = 128;
+
     /** The steps for {@link ExposedRegions#excludesPermit} before the prover is asked. */
     private static final int SEPARATION_STEP_LIMIT = 128;
 
@@ -132,6 +135,10 @@ final class ConflictCheck {
                 devices = IntList.of();
             } else if ((group & indexedGroups) != 0) {
                 devices = listUnwatched(group, watchers);
+                if (exposure != null && devices.size() > MAX_UNWATCHED_COUNT) {
+                    boundedGroups |= group;
+                    devices = regions.findDevices(exposure);
+                }
             } else if (exposure == null) {
                 devices = IntList.of(rules.facts().state().listOutstandingDevices());
             } else {

@@ -11,6 +11,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.topology.TopologyState;
@@ -88,6 +89,7 @@ public final class TraceRecorder implements Callable<Integer> {
                 if (permitId == null || (permit != null && permit.state() == PermitState.ISSUED)) {
                     writer.writeVersion(predecessor.getVersion());
                     writeChanges(predecessor.getTopology());
+                    writeTrips(predecessor);
                     Command command = new Command(
                             model.getPoints().requireIndex(decision.device()),
                             decision.action(),
@@ -121,6 +123,17 @@ public final class TraceRecorder implements Callable<Integer> {
                 List<Hold> holds = state.getHolds(section);
                 if (holds.isEmpty() != recorded.getHolds(section).isEmpty()) {
                     writer.writeHold(section, !holds.isEmpty());
+                }
+            }
+        }
+
+        /** The state keeps a trip only if it already has a permit that the trip concerns. */
+        private void writeTrips(InterlockState state) {
+            for (RecentTrips.Trip trip : state.getTopology().getRecentTrips().listTrips()) {
+                if (!recorded.getRecentTrips().hasTripAfter(trip.breaker(), trip.version() - 1)) {
+                    writer.writeVersion(trip.version());
+                    writer.writeTrip(trip.breaker());
+                    writer.writeVersion(state.getVersion());
                 }
             }
         }

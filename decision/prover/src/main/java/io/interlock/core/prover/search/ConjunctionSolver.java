@@ -6,7 +6,6 @@ import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -127,7 +126,7 @@ final class ConjunctionSolver {
         Atom collision = literals.size() >= MAX_LITERAL_COUNT
                 ? null
                 : blocked == null
-                        ? selectEntry(worlds, requireNonNull(violation))
+                        ? selectConnection(cache, required, points, requireNonNull(violation))
                         : selectCollision(cache, blocked.atom(), points);
         return collision == null
                 ? splitOnPoint(cache, selectPoint(worlds, points, violation), depth)
@@ -135,22 +134,38 @@ final class ConjunctionSolver {
     }
 
     /**
-     * No cut of a route can use a barrier that holds only with every unknown point closed. For such a {@code violation}, returns the
-     * connection to the node behind its last uncertain switch. One case refutes that from the node, and the other has it as a barrier.
+     * Returns a connection that explains why the routes close the forbidden path of {@code violation}, or null. A barrier in a larger
+     * frame needs a literal that joins a route to the start of that path. Even then no cut of the route can use that barrier, so its
+     * entry into it becomes a case of its own: one refutes the entry, and the other has it as a barrier in the frame of the route.
      */
-    private @Nullable Atom selectEntry(WorldSet worlds, ForbiddenPath violation) {
+    private @Nullable Atom selectConnection(
+            SearchCache cache, List<Literal> required, IntList points, ForbiddenPath violation) {
         Atom forbidden = violation.literal.atom();
-        if (forbidden.frame().mode() != Mode.UNCOMMANDED_ACTIVE) {
-            return null;
-        }
-        Atom entry = null;
+        int entry = IdIndex.ABSENT;
         for (int edge : violation.search.getResult().edges().toIntArray()) {
-            if (worlds.getEdgeValue(forbidden.frame(), edge) == Truth.UNCERTAIN) {
-                int node = worlds.getFacts().getModel().getAdjacency().getTarget(edge);
-                entry = ((Literal) forbidden.frame().withMode(Mode.WORLD).connects(forbidden.start(), node)).atom();
+            if (cache.worlds.getEdgeValue(forbidden.frame(), edge) == Truth.UNCERTAIN) {
+                entry = cache.worlds.getFacts().getModel().getAdjacency().getTarget(edge);
             }
         }
-        return entry == null || isDecided(entry) ? null : entry;
+        SearchCache routed = cache.withValues(points, true);
+        for (Literal literal : forbidden.isConnection() || entry == IdIndex.ABSENT ? List.<Literal>of() : required) {
+            Atom route = literal.atom();
+            Atom lifted = route.withStart(forbidden.frame(), route.start());
+            if (!route.frame().equals(forbidden.frame()) && route.impliesAtom(lifted, cache.worlds)) {
+                Atom entering = ((Literal) route.frame().connects(route.start(), entry)).atom();
+                if (!isDecided(entering)
+                        && budget.findPath(routed, entering, Truth.TRUE, LOCAL_SEARCH_VISITS)
+                                .isFound()) {
+                    Atom joining = ((Literal) forbidden.frame().connects(forbidden.start(), route.start())).atom();
+                    boolean hasBarrier = (forbidden.features()
+                                    & ~Barrier.deriveFrom(literals, lifted, cache.worlds)
+                                            .features())
+                            == 0;
+                    return hasBarrier || isDecided(joining) ? entering : joining;
+                }
+            }
+        }
+        return null;
     }
 
     private boolean isDecided(Atom atom) {
@@ -365,7 +380,7 @@ final class ConjunctionSolver {
             if (!frame.equals(atom.frame()) && atom.impliesAtom(lifted, cache.worlds)) {
                 Barrier liftedBarrier = Barrier.deriveFrom(literals, lifted, cache.worlds);
                 cuts.add(CutSearch.ofStart(cache, lifted, liftedBarrier));
-                if (atom.isConnection() && frame.mode() == Mode.UNCOMMANDED_ACTIVE) {
+                if (atom.isConnection() && !liftedBarrier.equals(Barrier.NONE)) {
                     cuts.add(requireNonNull(CutSearch.ofTargets(cache, lifted, liftedBarrier)));
                 }
             }
