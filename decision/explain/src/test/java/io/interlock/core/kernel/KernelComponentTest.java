@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.Category.Condition;
@@ -129,7 +130,36 @@ class KernelComponentTest {
             index.applyChanges(checker);
 
             assertThat(index.getWatchers(earth).contains(device)).isEqualTo(reading == Reading.OPEN);
-            assertThat(index.getUnprovenGroups().containsKey(device)).isEqualTo(reading == Reading.CLOSED);
+            assertThat(index.listUnprovenDevices(-1).contains(device)).isEqualTo(reading == Reading.CLOSED);
+        }
+    }
+
+    @Test
+    void listsEachDeviceAsUnprovenUntilTheIndexHasFiledIt() {
+        int deviceCount = 300;
+        TestNetworkBuilder builder = new TestNetworkBuilder();
+        IntStream.range(0, deviceCount)
+                .forEach(number -> builder.addDisconnector("D" + number, "a" + number, "b" + number, Position.OPEN));
+        GridModel largeModel = builder.buildModel();
+        TopologyState largeState = new TopologyState(largeModel);
+        for (int device = 0; device < deviceCount; device++) {
+            largeState.setReading(device, Reading.STALE);
+            largeState.putOutstanding(new OutstandingCommand(
+                    "P" + device,
+                    "operator",
+                    new Command(device, Action.CLOSE, false),
+                    OutstandingCommand.Phase.DISPATCHED,
+                    0,
+                    0));
+        }
+        PermitIndex index = new PermitIndex(largeState, RuleModes.DEFAULTS, new SweepingSupportCache(largeState));
+        ClaimChecker checker = new ClaimChecker(claim -> List.of(), new Traversal(largeModel, new WorkMeter()));
+
+        for (boolean hasMore = true; hasMore; ) {
+            hasMore = index.applyChanges(checker);
+
+            assertThat(index.listUnprovenDevices(-1).toIntArray())
+                    .containsExactlyInAnyOrder(IntStream.range(0, deviceCount).toArray());
         }
     }
 

@@ -25,13 +25,11 @@ import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.kernel.rules.UnprovenIslandRule;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -122,9 +120,7 @@ final class ConflictCheck {
             exposedGroups |= addUnsupported(watchers.getInt(number), groups & indexedGroups, new HashMap<>());
         }
         Int2LongMap groupsByDevice = new Int2LongOpenHashMap(0);
-        for (LongIterator masks = index.getUnprovenGroups().values().iterator(); masks.hasNext(); ) {
-            exposedGroups |= masks.nextLong();
-        }
+        exposedGroups |= index.getUnprovenGroups();
         for (groups &= exposedGroups; groups != 0; groups &= groups - 1) {
             long group = Long.lowestOneBit(groups);
             Exposure exposure = table.getExposure(group);
@@ -134,7 +130,8 @@ final class ConflictCheck {
             } else if (!mayCount(group)) {
                 devices = IntList.of();
             } else if ((group & indexedGroups) != 0) {
-                devices = listUnwatched(group, watchers);
+                devices = index.listUnprovenDevices(group);
+                devices.addAll(watchers);
                 if (exposure != null && devices.size() > MAX_UNWATCHED_COUNT) {
                     boundedGroups |= group;
                     devices = regions.findDevices(exposure);
@@ -167,16 +164,6 @@ final class ConflictCheck {
                 groupsByDevice.put(device, groupsByDevice.get(device) | group);
             }
         }
-    }
-
-    private IntList listUnwatched(long group, IntList watchers) {
-        IntList devices = new IntArrayList(watchers);
-        for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(index.getUnprovenGroups())) {
-            if ((entry.getLongValue() & group) != 0) {
-                devices.add(entry.getIntKey());
-            }
-        }
-        return devices;
     }
 
     /** Adds the obligations in {@code groupMask} that no cached support proves with the command outstanding, and returns their groups. */

@@ -13,6 +13,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PermitIndex {
     private static final int MAX_RENEWALS_PER_CHECK = 3;
+
+    /** When half of the stations fall silent, filing all their permits at once takes 100 ms. */
+    private static final int MAX_UPDATES_PER_CHECK = 96;
 
     /** The work of comparing the supports of one device with the readings. */
     private static final int STEPS_PER_DEVICE = 4;
@@ -50,6 +55,9 @@ final class PermitIndex {
     private final Int2ObjectMap<IntList> devicesByBlock = new Int2ObjectOpenHashMap<>();
     private final Int2LongMap unprovenGroupsByDevice = new Int2LongLinkedOpenHashMap();
     private final Int2ObjectMap<List<ExposureTable.Row>> rowsByPermitType = new Int2ObjectOpenHashMap<>();
+
+    /** The devices whose entries a change may have invalidated. They count as unproven in every group. */
+    private final IntLinkedOpenHashSet outdatedDevices = new IntLinkedOpenHashSet();
 
     /** The devices with an obligation that has no support, and for which none has been searched yet. */
     private final IntLinkedOpenHashSet renewalQueue = new IntLinkedOpenHashSet();
@@ -68,7 +76,7 @@ final class PermitIndex {
         table = ExposureTable.of(state.getModel(), false);
     }
 
-    /** Applies all changes of the state before anything that may throw, renews a few proofs, and returns whether more await that. */
+    /** Notes all changes of the state before anything that may throw, updates some devices, renews a few proofs, and returns whether more await either. */
     boolean applyChanges(ClaimChecker checker) {
         IntSet devices = new IntOpenHashSet();
         // A station that falls silent changes all keys of its blocks.
@@ -97,8 +105,12 @@ final class PermitIndex {
         // Neighbors share their cache lines in the model and the state.
         int[] sortedDevices = devices.toIntArray();
         Arrays.sort(sortedDevices);
-        IntList.of(sortedDevices).forEach(this::updateDevice);
-        checker.traversal().getMeter().addSteps((long) STEPS_PER_DEVICE * devices.size());
+        outdatedDevices.addAll(IntList.of(sortedDevices));
+        int updateCount = Math.min(outdatedDevices.size(), MAX_UPDATES_PER_CHECK);
+        for (int count = 0; count < updateCount; count++) {
+            updateDevice(outdatedDevices.firstInt());
+        }
+        checker.traversal().getMeter().addSteps((long) STEPS_PER_DEVICE * updateCount);
         for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
             int device = renewalQueue.removeFirstInt();
             for (Obligation obligation : listObligations(device, table, unprovenGroupsByDevice.get(device))) {
@@ -110,7 +122,7 @@ final class PermitIndex {
             }
             updateDevice(device);
         }
-        return !renewalQueue.isEmpty();
+        return !renewalQueue.isEmpty() || !outdatedDevices.isEmpty();
     }
 
     /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
@@ -163,15 +175,31 @@ final class PermitIndex {
         return devicesByBlock.getOrDefault(key / Support.BLOCK_SIZE, IntList.of());
     }
 
-    /** Returns the groups in which each device has an obligation that is not watched. */
-    Int2LongMap getUnprovenGroups() {
-        return unprovenGroupsByDevice;
+    /** Returns the groups in which some device may have an obligation that is not watched. */
+    long getUnprovenGroups() {
+        long groups = outdatedDevices.isEmpty() ? 0 : -1;
+        for (LongIterator masks = unprovenGroupsByDevice.values().iterator(); masks.hasNext(); ) {
+            groups |= masks.nextLong();
+        }
+        return groups;
+    }
+
+    /** Lists the devices that may have an obligation in {@code group} that is not watched. */
+    IntList listUnprovenDevices(long group) {
+        IntList devices = new IntArrayList(outdatedDevices);
+        for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(unprovenGroupsByDevice)) {
+            if ((entry.getLongValue() & group) != 0) {
+                devices.add(entry.getIntKey());
+            }
+        }
+        return devices;
     }
 
     /** Files {@code device} by the supports that are cached now. */
     void updateDevice(int device) {
         IntList blocks = new IntArrayList();
         long unprovenGroups = 0;
+        outdatedDevices.remove(device);
         devicesBeforeFirstTrip.remove(device);
         for (Obligation obligation : listObligations(device, table, table.indexedGroups)) {
             Facts facts = obligation.selectReadings(current);

@@ -218,9 +218,13 @@ final class StationComponents {
 
     /** Returns 0 or ACTIVE only if {@code point} is plain. */
     int getStatus(int point, int pinnedPoint) {
-        return point == pinnedPoint || trips.hasTripAfter(point, Long.MIN_VALUE) || state.hasQualifier(point)
+        int status = state.getStatus(point);
+        return (status & ~Status.ACTIVE) == 0
+                        && (point == pinnedPoint
+                                || state.hasQualifier(point)
+                                || trips.hasTripAfter(point, Long.MIN_VALUE))
                 ? Status.UNKNOWN
-                : state.getStatus(point);
+                : status;
     }
 
     /** Joins the records from {@code firstOffset} on. Their points count as features, and are listed only if they move. */

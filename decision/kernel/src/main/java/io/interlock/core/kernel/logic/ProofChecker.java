@@ -31,7 +31,11 @@ public final class ProofChecker {
     private final long endStep;
     private final Map<Domain, IntList> domains = new HashMap<>();
     private final Map<Domain, IntList> instances = new HashMap<>();
+    private final Set<ValidCut> validCuts = new HashSet<>();
     private final Map<Quantifier, Junction> expansions = new Object2ObjectArrayMap<>();
+
+    /** Several cases of a proof often end with the same cut. */
+    private record ValidCut(WorldSet worlds, Step.Cut cut, Barrier barrier) {}
 
     private ProofChecker(Traversal traversal, List<Step> proof, long stepLimit) {
         this.traversal = traversal;
@@ -93,7 +97,7 @@ public final class ProofChecker {
                     return required.stream()
                                     .anyMatch(literal -> literal.isPositive()
                                             && literal.atom().impliesAtom(cut.atom(), worlds))
-                            && checkCut(worlds, required, cut, traversal, getRemainingSteps());
+                            && checkCutOnce(worlds, required, cut);
                 }
                 default -> {
                     return false;
@@ -110,6 +114,12 @@ public final class ProofChecker {
             }
         }
         return true;
+    }
+
+    private boolean checkCutOnce(WorldSet worlds, Set<Literal> assumptions, Step.Cut cut) {
+        ValidCut key = new ValidCut(worlds, cut, Barrier.deriveFrom(assumptions, cut.atom(), worlds));
+        return validCuts.contains(key)
+                || (checkCut(worlds, assumptions, cut, traversal, getRemainingSteps()) && validCuts.add(key));
     }
 
     private long getRemainingSteps() {
