@@ -93,14 +93,14 @@ class ReadingSelectionTest {
                 new ProofSearch(lineState.getWorkspace(), Integer.MAX_VALUE),
                 new Traversal(line.getModel(), new WorkMeter()));
         index.applyChanges(checker);
-        assertThat(index.getUnprovenGroups().size()).isZero();
+        assertThat(index.getUnprovenGroups()).isZero();
 
         lineState
                 .getRecentTrips()
                 .addTrip(new RecentTrips.Trip(line.getModel().getPoints().requireIndex("X"), line.getVersion() + 1));
         index.applyChanges(checker);
 
-        assertThat(index.getUnprovenGroups().keySet().toIntArray())
+        assertThat(index.listUnprovenDevices(-1).toIntArray())
                 .containsExactly(line.getModel().getPoints().requireIndex("D"));
     }
 

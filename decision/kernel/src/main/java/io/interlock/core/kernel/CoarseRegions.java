@@ -46,10 +46,10 @@ final class CoarseRegions {
     private final IdentityHashMap<Region, IntList> bayPoints = new IdentityHashMap<>(0);
 
     private record Search(Frame frame, IntList starts, Barrier barrier) {
-        /** Returns whether this differs from {@code other} only in a barrier with fewer features and nodes. */
+        /** Returns whether this differs from {@code other} only in further starts, and a barrier with fewer features and nodes. */
         boolean includesSearch(Search other) {
             return frame.equals(other.frame)
-                    && starts.equals(other.starts)
+                    && new IntOpenHashSet(starts).containsAll(other.starts)
                     && (barrier.features() & ~Feature.addSpecialCases(other.barrier.features())) == 0
                     && other.barrier.nodes().containsAll(barrier.nodes())
                     && other.barrier.partialAtoms().containsAll(barrier.partialAtoms());

@@ -66,6 +66,7 @@ final class ConflictCheck {
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
     private int deferralCount;
     private int shortProofCount;
+    private boolean hasGridWideRegion;
 
     /** The groups whose regions a longer search cannot reduce. */
     private long boundedGroups;
@@ -130,12 +131,7 @@ final class ConflictCheck {
             } else if (!mayCount(group)) {
                 devices = IntList.of();
             } else if ((group & indexedGroups) != 0) {
-                devices = index.listUnprovenDevices(group);
-                devices.addAll(watchers);
-                if (exposure != null && devices.size() > MAX_UNWATCHED_COUNT) {
-                    boundedGroups |= group;
-                    devices = regions.findDevices(exposure);
-                }
+                devices = listUnwatched(group, exposure, watchers);
             } else if (exposure == null) {
                 devices = IntList.of(rules.facts().state().listOutstandingDevices());
             } else {
@@ -164,6 +160,19 @@ final class ConflictCheck {
                 groupsByDevice.put(device, groupsByDevice.get(device) | group);
             }
         }
+    }
+
+    /** If many are unproven, it keeps those in the region, until one region has shown that this removes too few. */
+    private IntList listUnwatched(long group, @Nullable Exposure exposure, IntList watchers) {
+        IntList devices = index.listUnprovenDevices(group);
+        devices.addAll(watchers);
+        int count = devices.size();
+        if (exposure != null && count > MAX_UNWATCHED_COUNT && !hasGridWideRegion) {
+            boundedGroups |= group;
+            devices.retainAll(regions.findDevices(exposure));
+            hasGridWideRegion = devices.size() > count / 2;
+        }
+        return devices;
     }
 
     /** Adds the obligations in {@code groupMask} that no cached support proves with the command outstanding, and returns their groups. */
