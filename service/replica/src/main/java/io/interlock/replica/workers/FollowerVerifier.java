@@ -1,9 +1,16 @@
 package io.interlock.replica.workers;
 
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Submission;
 import io.interlock.core.decider.DecisionVerifier;
 import io.interlock.core.decider.LoggedDecision;
+import io.interlock.core.decider.concurrent.ConcurrentChecker;
+import io.interlock.core.decider.concurrent.PendingCommands;
 import io.interlock.core.decider.concurrent.RecentEntries;
+import io.interlock.core.decider.concurrent.RequestedCommand;
+import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.state.AppliedEntry;
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;
 import java.util.ArrayDeque;
@@ -25,11 +32,15 @@ public final class FollowerVerifier {
     /** Each further worker must update another permit index, so it starts only behind this many more decisions. */
     private static final int DECISIONS_PER_WORKER = 64;
 
+    private static final int APPROVALS_PER_REHEARSAL = 3;
+    private static final long MAX_REHEARSAL_STEPS = 40_000;
+
     private final StateWorkers workers;
     private final ReplicaMetrics metrics;
     private final BooleanSupplier hasRecentState;
     private final ArrayDeque<LoggedDecision> pendingDecisions = new ArrayDeque<>();
     private final RecentEntries recentEntries = new RecentEntries();
+    private long approvalCount;
     private long ownTerm = -1;
     private int activeWorkerCount;
     private boolean isKeepingUp;
@@ -89,6 +100,29 @@ public final class FollowerVerifier {
         return pendingDecisions.poll();
     }
 
+    private synchronized boolean isRehearsalDue(LoggedDecision logged) {
+        return logged.decision().outcome() != Outcome.REFUSED
+                && pendingDecisions.size() < DECISIONS_PER_WORKER
+                && ++approvalCount % APPROVALS_PER_REHEARSAL == 0;
+    }
+
+    /** Verification takes the proofs of an approval from the log, so only this keeps their search compiled for a takeover. */
+    private void rehearseCheck(InterlockState state, LoggedDecision logged) {
+        Submission submission = logged.answer().receipt().submission();
+        if (RequestedCommand.findCommand(state, submission.request()) != null) {
+            try {
+                var unused = state.getTopology()
+                        .getWorkMeter()
+                        .runWithin(
+                                MAX_REHEARSAL_STEPS,
+                                () -> ConcurrentChecker.checkRequest(
+                                        state, submission, 0, new PendingCommands(logged::predecessor)));
+            } catch (WorkMeter.LimitExceededException e) {
+                // The worker must be free soon after a takeover.
+            }
+        }
+    }
+
     private void verifyDecision(LoggedDecision pending) {
         String decisionId = pending.decision().decisionId();
         try {
@@ -100,6 +134,9 @@ public final class FollowerVerifier {
                 if (mismatch != null) {
                     metrics.verificationMismatches().increment();
                     LOGGER.error("Decision {} differs from this replica's result: {}", decisionId, mismatch);
+                }
+                if (isRehearsalDue(pending)) {
+                    rehearseCheck(state, pending);
                 }
                 return true;
             });
