@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class ContextPool {
     private static final Logger LOGGER = LoggerFactory.getLogger(ContextPool.class);
 
+    private static final int MAX_INDEX_UPDATE_COUNT = 16;
+
     private final ModelCache models;
     private final AtomicBoolean isRefreshing = new AtomicBoolean();
     private final ArrayDeque<InterlockState> idleContexts = new ArrayDeque<>();
@@ -48,7 +50,7 @@ public final class ContextPool {
                 try {
                     InterlockState context = lendOldest(minCount);
                     if (context != null) {
-                        var unused = runTask(context, versionSupplier.get(), StateQueries::updateIndexes);
+                        var unused = runTask(context, versionSupplier.get(), ContextPool::updateIndexes);
                     }
                 } catch (RuntimeException e) {
                     LOGGER.error("Cannot update the indexes of an evaluation context", e);
@@ -57,6 +59,16 @@ public final class ContextPool {
                 }
             });
         }
+    }
+
+    /** One small step does not cover the changes of a storm since the last refresh, and a request would do the rest. */
+    private static boolean updateIndexes(InterlockState context) {
+        for (int count = 0; count < MAX_INDEX_UPDATE_COUNT; count++) {
+            if (StateQueries.updateIndexes(context)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Removes the least recently used context for good, for a caller that needs no indexes. The caller must move it to a version. */

@@ -364,6 +364,7 @@ public final class Replica implements LogListener {
     private void refreshContext() {
         if (statusTracker.hasRecentState()) {
             workers.refreshContext(
+                    sequencer != null,
                     sequencer != null ? sequencer::getSpeculativeVersion : context.committed()::getAppliedVersion,
                     environment.backgroundExecutor());
         }

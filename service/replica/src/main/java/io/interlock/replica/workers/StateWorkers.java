@@ -56,9 +56,12 @@ public final class StateWorkers {
         return urgentTaskCount.get() > 0;
     }
 
-    /** As {@link ContextPool#refreshOldest}, for one context more than there are workers, which a new leader takes. */
-    public void refreshContext(Supplier<StateVersion> versionSupplier, Executor executor) {
-        contexts.refreshOldest(workers.size() + 1, versionSupplier, executor);
+    /**
+     * As {@link ContextPool#refreshOldest}, for one context for each worker and one for the refresh. A follower keeps one more,
+     * which it takes as the leader. No request of a takeover then gets a context that has just been created.
+     */
+    public void refreshContext(boolean isLeader, Supplier<StateVersion> versionSupplier, Executor executor) {
+        contexts.refreshOldest(workers.size() + (isLeader ? 1 : 2), versionSupplier, executor);
     }
 
     private synchronized void submitTask(Runnable task, Runnable onEnd) {
