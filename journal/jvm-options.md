@@ -133,7 +133,7 @@ Each pair alternated three times on an idle machine with 32 cores, under routine
 | G1 as above, with consoles | 7.2, 10.2, 9.7; 35, 39, 52 | 143, 313, 232 | 244, 299, 297 |
 | **G1 with 8 threads, no aging, and more mixed pauses** | 6.7, 6.5, 6.3; 29, 27, 26 | 312, 55, 84 | 294, 270, 283 |
 
-Shenandoah's threads took 0.6 cores of each replica, its barriers doubled the work of the optimizing compiler, and the state thread was busy for 65% of the time instead of 52. The shared machine
+Shenandoah's threads took 0.6 cores of each replica, the optimizing compiler took 1.7 to 2.0 instead of 0.9 to 1.3, and the state thread was busy for 65% of the time instead of 52. The shared machine
 was then saturated, so the result may differ on separate hosts, and after the first minutes. To repeat it, replace the collector and heap options by `-XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational
 -XX:ConcGCThreads=2 -XX:-ClassUnloading`, with `-Xmx` equal to `-Xms`. We chose it over ZGC because it keeps compressed references, huge pages and the AOT cache.
 The three changes to G1 were not timed separately. Compact object headers were not tried: every process that shares the AOT cache would need them.

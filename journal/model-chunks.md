@@ -1,7 +1,8 @@
 # Large models in the archive
 
 **Problem.** At 4,200 stations the encoded model has 8 MB. It was one log entry, which the state threads encoded and decoded when a follower forwarded it, and behind which every
-command waited. It was also most of each snapshot and history checkpoint. A proposal took 9 s, and 1.2% of the requests around it failed.
+command waited. It was also most of each snapshot and history checkpoint. A proposal took 9 s, and 1.2% of the requests of
+[one run](time-breakdown.md) with it failed. Three later runs (3569b03f) failed none, and their slowest answers during the proposal took 157, 949 and 306 ms.
 
 | Option | Assessment |
 | --- | --- |
