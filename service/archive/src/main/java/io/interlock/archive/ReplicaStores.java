@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,21 +41,27 @@ public final class ReplicaStores {
      * reports any other damage to the read that meets it.
      */
     public static OpenedArchive openArchive(Path dataDirectory) {
-        return openArchive(dataDirectory, StoreMonitor.NONE);
+        return openArchive(dataDirectory, StoreMonitor.NONE, archive -> {});
     }
 
-    /** As {@link #openArchive(Path)}. {@code monitor} observes the archive once it is open. */
-    public static OpenedArchive openArchive(Path dataDirectory, StoreMonitor monitor) {
+    /**
+     * As {@link #openArchive(Path)}. {@code monitor} observes the archive once it is open. {@code earlyReader} gets the archive
+     * before its verification, and again if that replaces it.
+     */
+    public static OpenedArchive openArchive(Path dataDirectory, StoreMonitor monitor, Consumer<Archive> earlyReader) {
         return openArchive(
                 dataDirectory,
                 RocksDbStore.measureUnflushedBytes(dataDirectory.resolve(Archive.DIRECTORY_NAME))
                         + MIN_FOREGROUND_ENTRY_BYTES,
-                monitor);
+                monitor,
+                earlyReader);
     }
 
-    static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes, StoreMonitor monitor) {
+    static OpenedArchive openArchive(
+            Path dataDirectory, long foregroundEntryBytes, StoreMonitor monitor, Consumer<Archive> earlyReader) {
         return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), RocksDbStore.Access.LOOKUPS, store -> {
             Archive archive = new Archive(store, listCorruptArchives(dataDirectory));
+            earlyReader.accept(archive);
             ArchiveScrubber scrubber = new ArchiveScrubber(store);
             scrubber.verifyEntries(foregroundEntryBytes);
             scrubber.verifyFiles(FOREGROUND_FILE_BYTES);

@@ -75,7 +75,7 @@ class ReplicaStoresTest {
             store.deleteRange(Keys.ENTRY.createKey(missingVersion), Keys.ENTRY.createKey(missingVersion + 1));
         }
 
-        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(directory, 1, StoreMonitor.NONE);
+        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(directory, 1, StoreMonitor.NONE, early -> {});
         try (Archive archive = opened.archive()) {
             assertThat(archive.getLastVersion()).isEqualTo(ENTRIES.getLast().networkVersion());
             assertThatThrownBy(() -> opened.verification().get(1, TimeUnit.MINUTES))
@@ -155,7 +155,8 @@ class ReplicaStoresTest {
             }
         };
 
-        try (Archive archive = ReplicaStores.openArchive(directory, monitor).archive();
+        try (Archive archive = ReplicaStores.openArchive(directory, monitor, early -> {})
+                        .archive();
                 History history = ReplicaStores.openHistory(directory, RETENTION, Long.MAX_VALUE, monitor)) {
             archive.append(ENTRIES);
             archive.sync();

@@ -142,6 +142,7 @@ public final class ReplicaProcess implements AutoCloseable {
         }
         ReplicaSettings settings = configuration.createReplicaSettings();
         // In a cold JVM the model, TLS and the stores each take several 100 ms to load.
+        // The model is compiled while the archive is verified, which may replace it.
         CompletableFuture<Archive> archive = new CompletableFuture<>();
         ModelCache models =
                 new ModelCache(model -> archive.join().getModelStore().loadModel(model));
@@ -153,8 +154,8 @@ public final class ReplicaProcess implements AutoCloseable {
         CompletableFuture<NettyNetwork> network =
                 CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory(), storeWatchdog);
-        archive.complete(opened.archive());
+        ReplicaStores.OpenedArchive opened =
+                ReplicaStores.openArchive(configuration.dataDirectory(), storeWatchdog, archive::obtrudeValue);
         ReplicaEnvironment environment =
                 createEnvironment(configuration, addResource(opened.archive()), models, network, registry);
         new JvmMemoryMetrics().bindTo(registry);
