@@ -34,7 +34,7 @@ asks whether any indirect infeed exists, and it would have helped neither of the
 in which a switch differs, and joins the parts by union-find. Its results are those of a plain search. It compares bit sets of the conducting switches, so it needs no change log, and any version can follow any other.
 That pass is still linear in the grid, at about 1 ms.
 
-The same command on a busy machine, as median; 90th percentile in ms. Each row adds to those above it.
+The same command on a busy machine, as median; 90th percentile in ms. Each row adds to those above it, and ran once. Unchanged code varied by a factor of two.
 
 | Change | Plan of one line | Preview | Overview round | Alarm scan |
 | --- | --- | --- | --- | --- |
@@ -42,6 +42,7 @@ The same command on a busy machine, as median; 90th percentile in ms. Each row a
 | Labels by station, and features only from active points | 126; 219 | 0.7; 36 | 35 | 83 |
 | A plan checks isolation without conflicts; previews list 2,000 changes; no views of empty groups | 35; 120 | 0.4; 21 | 26 | 35 |
 | Pooled visited sets; earth facts restored after an overlay | 42; 146 | 0.4; 8 | 16 | 47 |
+| One marking of the possible supply less; 200 plans instead of 40 | 36; 97 | 0.3; 6 | 32 | 53 |
 
 - **The check of a portable earth** listed the obligations of every permit, several times for each plan. A plan places no tag, so it now asks only the rules. `AddTag` still pays about 5 ms at 4,200 permits.
 - **The slow previews** closed an earth on a live line. That recolors a whole voltage level, which was a response of many megabytes. The overlay also erased the knowledge that the grid has no
@@ -55,7 +56,7 @@ and 6 to 10 for a station view or search. Their p99 was 40 to 1,200 ms, probably
 
 ## What stands in the way
 
-- **A line's plan misses 20 ms.** Its profile is flat: a third labels and marks the grid five times, a quarter checks its steps and their alternatives, and a sixth searches for the supply after each opening.
+- **A line's plan misses 20 ms.** Its profile is flat: a third labels and marks the grid four times, a quarter checks its steps and their alternatives, and a sixth searches for the supply after each opening.
 - **A whole-grid supply plan misses 1 s.** `SupplyPlanTimings 4200 1` took 3.1 to 4.1 s once warm, on the busy machine, for 16,554 steps. The checks of those steps take 40%, at about 0.1 ms each, and
   the route searches 20%. Only planning the separate dead areas in parallel could reach the target.
 - The overview and the scan still visit every node, in tight loops. Reusing the summaries of unchanged stations is the next step.

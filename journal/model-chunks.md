@@ -20,7 +20,8 @@ command waited. It was also most of each snapshot and history checkpoint. A prop
 - Abandoned chunks are never deleted. Each replica refuses a user who has left 128 MiB within an hour.
 
 **Availability is unchanged.** A replica already loaded its snapshot only once its archive was complete, and `recover` already refused an incomplete one. If a replica ever starts
-before that, it must fetch the model's chunks by their hashes first. A restart now compiles the model after the archive is open, instead of beside that; this was not timed.
+before that, it must fetch the model's chunks by their hashes first. A restart reads the chunks as soon as the archive is open, beside its verification. At 420 stations, on three busy cores and
+without the AOT cache, it began to restore its tables after 3.0, 3.1, 3.4 and 3.5 s, alternating with 2.8, 3.0, 3.6 and 3.6 s for an inline model. The snapshot shrank from 822 to 211 kB.
 
 ## Measurements
 
@@ -31,6 +32,7 @@ It compiles once instead of twice. Since those runs, the difference of the gatew
 
 ## Next
 
+- Run an update of 12,600 stations on a cluster. None has run with the chunks.
 - Trace the answers of over 100 ms around an activation. They wait in the state thread's queue. Suspects are the telemetry that gateways resend after a new catalog, and the
   contexts that queries and verification rebuild at once.
 - A follower compiles the model when the proposal commits. An approval within the next seconds blocks its committed thread until then.

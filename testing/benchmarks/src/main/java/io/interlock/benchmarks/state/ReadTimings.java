@@ -77,7 +77,7 @@ public final class ReadTimings {
             String name = Objects.requireNonNull(drawElement(model.stations()).name());
             return ModelSearch.findElements(state.getModel(), name.substring(0, 1 + random.nextInt(name.length())));
         });
-        timeRead("line plan", 40, state -> {
+        timeRead("line plan", 200, state -> {
             String line = drawElement(model.lines()).id();
             return Planner.createPlan(
                     state, new PlanRequest(PlanRequest.Goal.ISOLATE_AND_EARTH, PlanRequest.Equipment.LINE, line));

@@ -30,6 +30,9 @@ public final class NodeGraph {
     private final TopologyState topology;
     private final ArrayDeque<IndexSet> spareSets = new ArrayDeque<>();
 
+    private BitSet possiblySupplied = new BitSet();
+    private long possiblySuppliedChangeCount = -1;
+
     NodeGraph(TopologyState topology) {
         this.topology = topology;
         model = topology.getModel();
@@ -199,7 +202,11 @@ public final class NodeGraph {
 
     /** Returns the nodes that a source reaches through the switches that {@link #mayConduct}. */
     public BitSet markPossiblySupplied() {
-        return ComponentLabels.labelPossible(topology).markReachableNodes(getSourceNodes());
+        if (possiblySuppliedChangeCount != topology.getChangeCount()) {
+            possiblySuppliedChangeCount = topology.getChangeCount();
+            possiblySupplied = ComponentLabels.labelPossible(topology).markReachableNodes(getSourceNodes());
+        }
+        return (BitSet) possiblySupplied.clone();
     }
 
     /** As {@link #collectRegion}, for a large region. */
