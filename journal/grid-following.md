@@ -30,8 +30,36 @@ rows for conflicts. It needs its own conflict condition, because a permitted mov
   `-Dseeds.followingFactor=N` multiplies these seeds in each property test.
 - **Physical histories:** 3,000 with inverters that run on and sustain islands had no accident, except out-of-phase closes behind a sensor that is stuck at dead.
   Planted defects that ignore the rule, or the recent movements, cause accidents.
+- **A cluster:** One restoration run of 100 s on 100 stations with the simulator's inverters had 1,324 dispatches and no accident.
+- **A second reader** compared 218,163 commands with the executable specification, and found no unsafe permit and 120 needless conflicts.
 - **Against the executable specification** in Python: 3,120 cases with such sources had the oracle's codes, except for two openings onto a shunt, which that specification
   takes for a customer. The evaluator refused 6 of them needlessly.
+
+## Cost
+
+    scripts/benchmark io.interlock.benchmarks.trace.TraceGenerator CASE --seconds 10 [--storm-equipment | --model french.json] --output FILE.trace.gz
+
+Seed 1, measured before the later work on [searches](contracted-searches.md). The generated grid has 4,200 stations. `--storm-equipment` also adds auto-reclose, which
+[multiplies the steps of a blackout](reclosing.md#cost) by itself. The French models have both.
+
+| Case | Grid | Requests | Refused only for `UNPROVEN_ISLAND`, or a conflict over it | Undecided | Steps, mean | p99 |
+| --- | --- | --: | --: | --: | --: | --: |
+| Restoration | generated | 6,888 | | 0 | 834 | 4,412 |
+| | with storm equipment | 6,913 | 0 | 0 | 907 | 4,855 |
+| | French, without sensors | 7,468 | 16 | 0 | 878 | 4,700 |
+| | French, with the overlay below | 7,608 | 16 | 0 | 933 | 8,011 |
+| Blackout | generated | 6,999 | | 0 | 3,902 | 26,732 |
+| | with storm equipment | 6,941 | 0 | 0 | 17,188 | 88,617 |
+| | French, without sensors | 7,426 | 377 | 0 | 6,837 | 55,561 |
+| | French, with the overlay | 7,521 | 125 | 0 | 26,589 | 208,398 |
+| Half silent | with storm equipment | 6,932 | not counted | 0 | 1,449 | 8,918 |
+| Dead area | with storm equipment | 7,219 | not counted | 2 | 6,136 | 67,167 |
+| Mass silence | with storm equipment | 6,877 | not counted | 2 | 2,420 | 31,501 |
+| | French, with the overlay | 7,640 | not counted | 12 | 4,558 | 67,762 |
+
+Only the last 12 undecided requests concern the new rule. In two blackouts, listing the loads of a refused opening took up to 13 million steps.
+
+**A mistake.** The first traces gave the physics the node indices of `GridModel`, which sorts by station. So their sensors contradicted the topology on these grids.
 
 ## The French grid
 
@@ -53,3 +81,7 @@ A portable earth was refused at each of 300 stopped sources.
 
 **A step that must wait.** In a full storm, a source's breaker could not be opened, so the plan disconnected its load instead. The next close was refused, because that opening
 was recent. A study has no clock, so the manual and the refusal tell the operator to wait 3 s, and the benchmark does.
+
+**Open: full French storms.** With silent stations, holds and bad readings, seed 1 restores 98.85% with one override. Seed 2 ends at a refusal in its second plan:
+two orders close breakers at once, and one of them connects a source whose own breaker is unknown. The refusal names the other permit, and the benchmark allows none.
+Probably the island's supply is uncertain, and `StepDependencies` would have to order the closes of such an island. That was not tried.

@@ -29,6 +29,9 @@ onto a hold raised no alarm. Alarms now take the breaker as it reads, and a hold
   reclosing breakers. Without a cap of two such breakers, the oracle's enumeration took 462 s.
 - **Physical histories:** 3,750 histories with about 25,300 concurrent dispatches had no accident. 750 of them have trips, recloses, overdue commands, overrides and
   a sensor that is stuck at dead or at live. In 1,500 histories, a planted defect that ignores the first clause gave 2 accidents, and one that ignores the second gave 16.
+- **Against the executable specification** in Python: 4,267 cases with trips had the oracle's codes.
+- **Mutants:** Two survived the property tests: no update of the index at a disconnector's first trip, and a grid-wide list of traveling disconnectors that ignores trips.
+  `ReadingSelectionTest` now fails for each. The first needs the tripped breaker outside the blocks of the proof's support, and so a network larger than the oracle's.
 - **A cluster:** One restoration run of 70 s on 60 stations with auto-reclose had no accident. An accident by the reclose of a trip that was reported before the dispatch
   now fails the benchmark and the fault check. One that needs a later command in the dead time fails only the benchmark.
 
