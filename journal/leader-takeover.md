@@ -85,10 +85,8 @@ A process has the full timeout during its warm-up and for 2 s after it, which al
 **Wrong at first:** each new *session* had that period. A pause of 3 s ends the sessions, so in the first real benchmark (32279d32) one follower
 still waited 50 ms in almost every repeated trial, and nothing was gained. The simulation missed it, because it had one fault for each cluster.
 
-**Also wrong:** in that benchmark a leader that ran for 3 ms in every 30 taught its followers to wait 42 ms, and kept its term for a second. The backoff now ends while a peer's
-ticks without a keepalive exceed those with one by 100 ms.
-
-A state thread that completes nothing for 35 ms causes a handover, but only after a minute of tenure. Otherwise a request that stalls every leader would never finish.
+**Also wrong:** in that benchmark a leader that ran for 3 ms in every 30 taught its followers to wait 42 ms, and kept its term for a second. [Slow leaders](slow-leader.md) has the
+rules for that case, and for a stalled state thread.
 
 ## Elections
 
@@ -135,11 +133,68 @@ at most 50 ms older than itself. One that arrives after its entry waits, because
 A leader that failed before its first clock response caused a jump of 31 s, and more terms make that likelier. Sending the list of counted voters would have needed a new message.
 Instead every replica probes every other, and a new leader answers the last probe of each before it appends. That bound is loose by at most one probe interval, and the next probe replaces it.
 
+## Copies under load
+
+The client's budget for copies is 700 calls a second, and any 429 stopped them for a second. A large storm has 940 requests a second, so a failure could find the budget empty, and
+cost the whole retry delay. Calls without a token now wait in one set for each replica, and send their copies once that leader has been silent for 10 ms or is replaced. A timer for each call was
+rejected: a burst has thousands pending. A copy that a successor is running also counts as the attempt, where the client used to repeat it at two replicas. Neither change was timed alone.
+
+## Gateways
+
+A successor announced itself after its first commit, and held each dispatch to an RTU until that gateway had answered. The SCADA proxy repeated its requests only then.
+
+| Option | Verdict |
+| --- | --- |
+| Keepalives from gateways every 10 ms, and every proxy request to all replicas | Permanent load, and a recent keepalive does not prove that the gateway outlived the leader. |
+| Announce the leader before its first commit | Saves one round trip of two, and publishes a log time that no later leader need continue. |
+| **A replica that loses its leader asks the gateways for contact,** and gets the proxies' open requests with the reply | Chosen. The exchange overlaps the election. |
+
+With all replicas and gateways 20 ms apart, a dispatch through a paused leader took 94 to 95 simulated ms, and is now within the test's limit of 75. Neither path was timed on real processes.
+
+## The restoration on real processes
+
+An idle AMD EPYC virtual machine with 32 cores; three runs with new seeds. Cells are the slowest answer during a fault and the 2 s after it.
+
+**420 stations,** one cluster on 14 cores and one at three sites on 18. No request failed. The grid of b876dac0 has wind farms, whose searches took up to 244 ms without any fault, so
+only the first rows show the takeover. The delay is a sudden one, which followers see as a gap.
+
+| | Paused | Starved | Stalling replicas | Killed |
+| --- | --- | --- | --- | --- |
+| One site, 7a9b3c1a | 44, 42; 60, 49; 35, 38 | 285, 111, 69 | 45, 41, 55 | 33, 41, 55 |
+| b876dac0 | 53, 54; 129, 42; 58, 82 | 91, 345, 52 | 49, 38, 67 | 49, 38, 51 |
+
+| | Paused | Site cut off | Slow | Delayed | Killed |
+| --- | --- | --- | --- | --- | --- |
+| Three sites, 7a9b3c1a | 109, 99, 112 | 111, 114, 84 | 172, 123, 107 | 89, 88, 93 | 114, 110, 86 |
+| b876dac0 | 286, 165, 281 | 154, 221, 396 | 133, 384, 132 | 133, 124, 108 | 161, 139, 111 |
+
+On one site, 29 to 45 ms of the slowest answers at a pause or kill passed before a successor had the request. That fits a timeout that earlier gaps had raised.
+The handover for starvation never fired: the starved leader missed keepalives first. That led to the rule for a [mostly silent leader](slow-leader.md), which these runs precede.
+
+**4,200 stations.** Before [concurrent checks](concurrent-checks.md), a traced pause failed 38% of the requests around it, and a second one, whose successor had led before, 2%. Both elections
+took under 20 ms after the suspicion. **Needless elections, our first suspect for the failures without a fault, were not their cause:** a run without any election failed 12%, with a saturated state thread.
+
+A follower verifies an approval with the logged proof, so the search for proofs stayed cold. It now repeats every third approval as a leader would, while it has no backlog.
+
+| | Paused | Slowest request at that takeover | Slow | Killed | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 2ad0bb7b | 912, 307, 340 | 912, 246, 340 | 302, 444, 290 | 90, 191, 198 | 0, 0, 0 |
+| With those rehearsals | 540, 272, 630 | 201, under 199, 184 | 459, failed, 653 | 123, 543, 173 | 0, 3, 0 |
+
+The rehearsals seem to shorten the first takeover, but the runs do not show a gain overall. Single searches took up to 524 ms, the host delayed the cores in one run of each row, and one run had a needless election.
+The suspicion took 24 to 68 ms, because the leader's collector paused for up to 49.
+
+Two flaws of the successor's contexts were then found by reading, and their fixes are **not timed:**
+
+- A refresh had 40,000 steps. At 420 stations a follower's context needed 2,400 after 0.5 s, which scales to about 48,000 for the larger storm and pool. It now continues until it is complete.
+- A new leader replaced the context that it took, and lent the unfinished replacement to the next request. A follower now keeps one more.
+
 ## Open
 
-- **The target of 50 ms on one site and 150 at three is missed** in the first seconds of a restoration, by some successors that have just restarted, and by a slow leader across sites.
-- **A slow leader whose consensus thread keeps running** is replaced only if its state thread stops or its disk lags.
-- **Gateways learn of a leader after its first commit.** An IEC 104 dispatch waits for a gateway's answer to that, and the SCADA proxy resends only then: up to 2R more than the API.
-  Keepalives and proxy requests to all replicas would remove it. Neither path was measured.
-- Early start on a tail that is not known to be committed, early vote for five voters, and copies of the first request of a CLI process, which knows no leader yet.
-- The fault check has delays between sites, but no fault that cuts off a site, and no packet loss.
+- **The large size misses its 100 ms at a takeover,** by 2 to 6 times. The backlog of the suspicion waits for workers. Time the two fixes above, and the rehearsals again, now that searches
+  and pauses are shorter; remove the rehearsals if they gain nothing. Then record a successor's workers. `leaderTimeoutMs` 50 at that size would halve the least suspicion time.
+- **One site is at or just above its 50 ms,** because of the raised timeout. A false election costs only about 10 ms there, so try a shorter window or the third longest gap, against the limit of one needless election a minute.
+- Not measured: packet loss, successors that have just restarted (139 ms above), the CLI, separate machines, and an hour at storm peak.
+- A dispatch to an RTU whose gateway failed with the leader waits 200 ms for that gateway.
+- Early start on a tail that is not known to be committed, early vote for five voters, and copies of the first request of a CLI process, which knows no leader yet. No measurement asks for the first two.
+- `up` can lose packets, but only `bench` and the fault check can cut off a site.
