@@ -41,8 +41,13 @@ Only the chosen designs were built.
 | When may a restarted gateway start so? | After 10 s, or once its recovered records are committed and no handover is open | At once: it would take the events that the successor of its own handover expects. Always 10 s: a new cluster that lost its quorum left the SCADA blind. |
 | Do gateways still talk to each other? | One advisory message, `PeerStatus` | Nothing: an isolated gateway cannot tell its partition from a lost quorum. It would keep the SCADA and refuse its commands, or evict the owner once a minute. |
 
-`ProxyRandomFaultTest` checks, under twelve kinds of faults, that each acknowledged event reaches the SCADA or the journal, that no connection gets events out of order,
+`ProxyRandomFaultTest` checks, under thirteen kinds of faults, that each acknowledged event reaches the SCADA or the journal, that no connection gets events out of order,
 and that the RTU gets only dispatched commands, each once. A lying peer and a partition between the gateways are two of the kinds.
+Its first version passed 30 seeds with a gateway that acknowledged from memory, because a connected SCADA or a sync 5 ms later hid the loss. One kind now removes all three protections at once.
+
+**Cost.** `bench --stations 42 --update-rate 15000 --command-rate 6 --iec104-stations all --warm-up 10 --duration 30` left 8.6 MB of history on a replica with `--scada-proxy`, and 2.3 MB without, in one run each.
+The simulator sends its position refreshes as spontaneous events, and each is a status event. They cannot be dropped as repetitions, because a transient signal reports only ON. No request failed and no station
+was stale. The machine was shared, so the latencies say nothing, and 420 proxied stations were not measured.
 
 **What went wrong.** Moving the tests found these faults of the owner path:
 

@@ -92,7 +92,7 @@ class ProxyRandomFaultTest extends AbstractProxyTest {
     private void injectFault() {
         String gateway = random.nextInt(3) > 0 ? outstation.starts.getLast() : GATEWAYS.get(random.nextInt(2));
         SimulatedProcess process = gateways.get(gateway);
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(13)) {
             case 0 -> process.kill();
             case 1 -> {
                 process.powerOff();
@@ -109,7 +109,17 @@ class ProxyRandomFaultTest extends AbstractProxyTest {
                 isScadaAbsent = true;
                 closeScada();
             }
-            case 10 -> disksByGateway.get(gateway).failSyncs();
+            case 10 -> failDisk(gateway);
+            case 11 -> {
+                // Only the outstation's window then protects the events.
+                isScadaAbsent = true;
+                closeScada();
+                failDisk(gateway);
+                group.getReplicas().forEach(replica -> world.partition(gateway, replica.getId()));
+                runForMs(random.nextInt(1_000));
+                process.powerOff();
+                disksByGateway.get(gateway).crash();
+            }
             default -> startLyingPeer(gateway);
         }
         runForMs(random.nextInt(random.nextBoolean() ? 500 : 14_000));
