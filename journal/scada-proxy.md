@@ -26,6 +26,7 @@ Only the chosen designs were built. The alternatives below were rejected by argu
 Release 4.0.0 copied buffered events from memory to memory, between the gateways and the leader, in about 1,500 lines, and still lost them in five listed ways.
 With [one owner](field-path.md) they are records. `gateway.relay` has what no protocol affects: the buffer, its records, the fetch of a backlog, and the life of a
 switch command. `gateway.proxy` has IEC 104: the link, the routing of responses, and the encoding. An architecture test keeps them apart.
+Earlier bug notes about the event log name tests that were deleted with it.
 
 Only the chosen designs were built.
 
@@ -83,6 +84,7 @@ that no poll has shown prevents any recommendation.
 
 ## Next steps
 
+- Measure 420 proxied stations on an idle machine, and run the probe against lib60870. It has met only the test outstations.
 - A DNP3 proxy needs a `RelayFrame`, a `SwitchCommands.Responder`, and its own link. `ScadaProxy`'s admission of connections and `RequestRelay`'s fairness are still written for IEC 104.
 - Make the commands that shadow mode relays records too. They are reported from memory, so a gateway's crash can turn a relayed opening into a trip.
 - Decode missed events in the journal. They are hexadecimal, because the archive knows no protocol.
