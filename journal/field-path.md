@@ -114,12 +114,14 @@ Times are simulated, and count only while there is a leader. A wrong reading is 
 | `perConnection`, no cache | Exchange | 50 | 0 | 656 | 0 |
 | | Owner, first version | 93 | 2 | 909 | 0 |
 | | With the listening standby | 67 | 0 | 889 | 0 |
+| | And the oldest standby first, without a backoff | 57 | 0 | 877 | 0 |
 | `exclusive`, image of 5 s ago | Exchange | 99 | 0 | 901 | 0 |
-| | Owner | 49 | 0 | 2,141 | 0 |
+| | Owner | 50 | 0 | 2,095 | 0 |
 | Default profile, a true shared queue, image of 5 s ago | Exchange | 206 | 1 | 641 | 2,879, in 79 seeds |
-| | Owner | 64 | 0 | 4,920 | 0 |
+| | Owner | 66 | 0 | 4,950 | 0 |
 
-Lost and surplus trips are differences of counts in each seed, so one can hide the other.
+Lost and surplus trips are differences of counts in each seed, so one can hide the other. The remaining losses were not traced; the faults include restarts of the RTU, which empty its queue.
+`perConnection` is still slightly worse than with two polling gateways, whose merger it saves. The default profile pays with unknown time for right readings.
 
 `OwnerTakeoverSimulationTest` asserts how long a station is unknown:
 
@@ -154,7 +156,7 @@ After 2,000 events into its queue of 100, the readings were right.
 ## Next steps
 
 1. Give the station link the write-ahead log. If it used record streams, `ChangeStream`, `ActiveStreams` and `BatchWindow` could go, and history-2 with them.
-2. Let a handover keep permits.
+2. Let a handover keep permits. Let a replaced owner read the confirmation of a running command before it closes: after a pause, that command can stay `IN_DOUBT`.
 3. Spread the owners over both gateways. After a rolling restart one gateway owns every station, so its failure makes all of them unknown.
 4. Send a new leader the connection states in parts. With thousands of IEC 104 stations, one message occupies its state thread.
 5. One release after 5.0.0, delete the replicas' `EventLogStore`, `StreamSelector`, `OldGateways`, the unconfirmed events of `StationDiagnoses`, `StreamMerger`, `MovementSequence` and `TakeoverEvidence`.

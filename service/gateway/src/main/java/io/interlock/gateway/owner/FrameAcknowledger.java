@@ -7,7 +7,6 @@ import io.interlock.gateway.driver.StationConnection;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
 
 /**
  * Acknowledges the frames of one connection once their records are committed. If the outstation would otherwise wait, a synced
@@ -19,9 +18,8 @@ final class FrameAcknowledger {
 
     private final StationConnection connection;
     private final StreamWriter writer;
+    private final QueueFence fence;
     private final long timeoutNs;
-    private final int withheldFrameCount;
-    private final BooleanSupplier leaseCheck;
     private final EventLoop loop;
 
     /** The arrival times of the frames that may not be acknowledged yet. */
@@ -36,18 +34,12 @@ final class FrameAcknowledger {
     /** The first {@code frameCount} frames have no record after the first {@code recordCount}. */
     private record Checkpoint(long frameCount, long recordCount) {}
 
-    FrameAcknowledger(
-            StationConnection connection,
-            StreamWriter writer,
-            long timeoutNs,
-            int withheldFrameCount,
-            BooleanSupplier leaseCheck,
-            EventLoop loop) {
-        this.withheldFrameCount = withheldFrameCount;
-        this.leaseCheck = leaseCheck;
+    FrameAcknowledger(StationConnection connection, StreamWriter writer, QueueFence fence, EventLoop loop) {
+
         this.connection = connection;
         this.writer = writer;
-        this.timeoutNs = timeoutNs;
+        this.fence = fence;
+        timeoutNs = fence.getAcknowledgementTimeoutNs();
         this.loop = loop;
     }
 
@@ -62,7 +54,7 @@ final class FrameAcknowledger {
 
     /** Call it when the frames so far can cause no further record. */
     void markRecordsComplete() {
-        long frameCount = releasedFrameCount + arrivalTimesNs.size() - withheldFrameCount;
+        long frameCount = releasedFrameCount + arrivalTimesNs.size() - fence.getWithheldFrameCount();
         if (frameCount > completeFrameCount) {
             completeFrameCount = frameCount;
             checkpoints.add(new Checkpoint(frameCount, recordCount));
@@ -72,7 +64,7 @@ final class FrameAcknowledger {
     /** Throws {@link InvalidInputException}, which closes the connection, if a frame's timeout is near. */
     void acknowledgeFrames() {
         long nowNs = loop.getMonotonicTimeNs();
-        if (!leaseCheck.getAsBoolean()) {
+        if (!fence.mayAcknowledge()) {
             checkTimeout(nowNs, "this gateway's lease has expired, and eventQueue is 'shared'");
             return;
         }

@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the connection to one outstation transfer data only while this gateway owns it, and computes the <em>fence</em>: the time
- * after which no other connection can receive its events. It runs on that connection's event loop.
+ * Lets the connection to one outstation transfer data only while this gateway owns it.
+ * It runs on that connection's event loop.
  */
 public final class OwnershipAgent implements OutstationListener {
     /** Exceeds the time in which a successor can continue a handover of this gateway's previous process. */
@@ -56,7 +56,7 @@ public final class OwnershipAgent implements OutstationListener {
     /** Those whose {@link StandbyListener} receives the events of the current connection. */
     private final Set<String> listeningStations = new HashSet<>();
 
-    private final LinkTimeouts timeouts;
+    private final QueueFence fence;
     private final DriverContext context;
     private final EventLoop loop;
     private final StationProfile profile;
@@ -64,7 +64,6 @@ public final class OwnershipAgent implements OutstationListener {
     private volatile long connectionEpoch;
     private @Nullable FrameAcknowledger acknowledger;
     private CommandTracker commands = new CommandTracker();
-    private @Nullable Long lastStreamEndNs;
     private ReplicaToGateway.@Nullable Successor successor;
     private long successorKnownSinceNs;
 
@@ -92,11 +91,12 @@ public final class OwnershipAgent implements OutstationListener {
     OwnershipAgent(
             OwnerPath path, List<PointLayout> stations, LinkTimeouts timeouts, DriverContext context, EventLoop loop) {
         this.path = path;
-        this.timeouts = timeouts;
+
         this.context = context;
         this.loop = loop;
         earliestStartWithoutGrantNs = loop.getMonotonicTimeNs() + MIN_UPTIME_WITHOUT_GRANT_NS;
         profile = stations.getFirst().profile();
+        fence = new QueueFence(path, profile, timeouts, loop);
         for (PointLayout station : stations) {
             layoutsByStation.put(station.station(), station);
             problemsByStation.put(station.station(), new ProblemReporter(station.station(), context.diagnoses()));
@@ -106,7 +106,7 @@ public final class OwnershipAgent implements OutstationListener {
     /** Returns true if data transfer may start now. */
     public boolean mayStartTransfer() {
         return findObstacle() == null
-                && hasLease()
+                && fence.mayAcknowledge()
                 && layoutsByStation.keySet().stream().anyMatch(station -> path.findOwnGrant(station) != null);
     }
 
@@ -185,13 +185,7 @@ public final class OwnershipAgent implements OutstationListener {
         isStartedWithoutGrant = false;
         needsGrant = false;
         earlyEvents.clear();
-        acknowledger = new FrameAcknowledger(
-                newConnection,
-                path.getWriter(),
-                timeouts.acknowledgementTimeoutNs(),
-                profile.eventQueue() == EventQueue.SHARED && timeouts.mayWithholdFrame() ? 1 : 0,
-                this::hasLease,
-                loop);
+        acknowledger = new FrameAcknowledger(newConnection, path.getWriter(), fence, loop);
         startListeningIfDue();
     }
 
@@ -225,7 +219,7 @@ public final class OwnershipAgent implements OutstationListener {
                 commands,
                 context,
                 loop,
-                needsGrant ? loop.getMonotonicTimeNs() : computeFenceNs(requireNonNull(connectionGrant)));
+                needsGrant ? loop.getMonotonicTimeNs() : fence.computeFenceNs(requireNonNull(connectionGrant)));
         interpretersByStation.put(station, interpreter);
         if (grant != null) {
             startFirstStream(station, interpreter, grant);
@@ -278,7 +272,7 @@ public final class OwnershipAgent implements OutstationListener {
     @Override
     public void onClose() {
         if (!usedGrantsByStation.isEmpty()) {
-            lastStreamEndNs = loop.getMonotonicTimeNs();
+            fence.recordStreamEnd();
         }
         interpretersByStation.values().forEach(ReadingInterpreter::onRemoval);
         interpretersByStation.clear();
@@ -458,35 +452,6 @@ public final class OwnershipAgent implements OutstationListener {
 
     private boolean isGranted() {
         return layoutsByStation.keySet().stream().anyMatch(path::hasOwner);
-    }
-
-    /**
-     * Without the lease, a connection to a shared queue acknowledges nothing. The outstation then ends it within t1, as it would
-     * after a close that it does not receive, and repeats its events to the next owner.
-     */
-    private boolean hasLease() {
-        return profile.eventQueue() != EventQueue.SHARED || path.hasLease(loop.getMonotonicTimeNs());
-    }
-
-    /**
-     * A shared queue serves the previous owner until its lease ends, and then until the outstation ends that connection. An owner never
-     * acknowledges the latest frame, so that the outstation's timeout is always running.
-     */
-    private long computeFenceNs(ReceivedGrant grant) {
-        long nowNs = loop.getMonotonicTimeNs();
-        if (profile.eventQueue() != EventQueue.SHARED) {
-            return nowNs;
-        }
-        long closeDelayNs = grant.receiveTimeNs() + StreamUploader.LEASE_NS - nowNs;
-        if (lastStreamEndNs != null) {
-            closeDelayNs = Math.max(closeDelayNs, lastStreamEndNs - nowNs);
-        }
-        return nowNs
-                + Math.max(
-                        0,
-                        closeDelayNs
-                                + timeouts.peerTimeoutNs()
-                                + (timeouts.mayWithholdFrame() ? 0 : timeouts.idleTimeoutNs()));
     }
 
     /** An answered poll proves that no other connection was started since the successor opened its own. */

@@ -38,6 +38,8 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
     void believesNoReplyBeforeTheFenceAndTheCacheAgeHavePassed(
             String eventQueue, int maxCacheAgeMs, long minMs, long maxMs) {
         startCluster(1, Map.of("eventQueue", eventQueue, "maxCacheAgeMs", maxCacheAgeMs));
+        // For 1.5 s after a standby's first report, the leader waits for the other gateway.
+        cluster.runForMs(1_500);
         String failed = getOwner();
 
         cluster.getGatewayProcess(failed).kill();
