@@ -278,7 +278,8 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         watermark.recordPoll(pollGroup, sendTimeNs);
         lastPollStationClockMs = stream.getConnection().toStationClockMs(sendTimeNs);
         if (wasQueueEmpty) {
-            events.endBacklog(nowNs);
+            // Until the fence, the station can still repeat the events of another connection.
+            events.endBacklog(nowNs + Math.max(0, fenceNs - nowNs));
             streamContacts().forEach(ContactInterpreter::recordEmptyQueue);
         }
         Long freshAtNs = watermark.getTimeNs();

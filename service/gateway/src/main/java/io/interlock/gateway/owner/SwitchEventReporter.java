@@ -48,8 +48,8 @@ final class SwitchEventReporter {
         backlogEndNs = nowNs + MAX_BACKLOG_NS;
     }
 
-    void endBacklog(long nowNs) {
-        backlogEndNs = nowNs;
+    void endBacklog(long endNs) {
+        backlogEndNs = endNs;
     }
 
     void awaitExplanation(String device) {
