@@ -1,6 +1,6 @@
 # Checks of version 5.0.0
 
-A model that wrote none of the code read the safety changes from 5d04e10b to 01645363, and ran the checks below once each, on four cores of a
+A model that wrote none of the code read the safety changes since 5d04e10b, and ran the checks below once each, on three or four cores of a
 loaded virtual machine. The drivers of the comparisons and mutants are not in the repository.
 
 ## Read
@@ -14,9 +14,16 @@ loaded virtual machine. The drivers of the comparisons and mutants are not in th
 | Consensus, log time and request copies | a6d6295d, a4c61763, c10c2cba, 4877ebf7, 74322733, 8b598475, 95731509, 2033d29e, e49b6faa, 6b607b4a, 80a30dbe, 4f527c3a |
 | Recovery and deployment | 0b405486, 0345f319, 40ace9ce, ddd22ef0, 32ba6ef4 |
 | Field path | 568aac68, ca6b0ad3, ffd5d6d0, 3491a810, a971b7bb; the replica's side of b4de341f and c8882e3a |
+| The owner path, on both sides | Its state at 3569b03f; 50b99999, 6e587752 |
+| Kernel: storms | 250ac631, 105dc99f, 1dd40688, cfd39514, 455c2129, 9f384a0d, b0fd4c9e, 9ac2a390 |
+| Grid-following sources, and releases | bebc5d12, 7778c8bb, e2256e1e, ab74f2d1 |
+| Concurrent checks | 851417b8, dda20b33, 10bc1d68, f94b4c8e, b38b1fb0 |
+| Elections and demotion | 5b1b84a7, 09bdd5b5, 6c724bb2, 779e9242, 3f671308, 0f875c95 |
+| The model's chunks, catalogs, and labels by station | 97306a94, 65b18614, 691e47bf, 46381cf4 |
+| Checkers | The changes of the fault harness and of `scripts/upgrade-check` |
 
-Not read: the gateway's `owner` package, which only simulations start; the move of classes in eea27fde; the import in 6198897a; and changes of the CLI, the views and the benchmarks.
-The changes of the fault harness, the oracle, the system tests and the promises weakened no check, apart from the last finding below.
+Not read: the move of classes in eea27fde; the imports in 6198897a and c5937e5b; DNP3; 4be03c14; most of the SCADA proxy's port and of its event tests in 50b99999;
+and changes of plans, the CLI, the views and the benchmarks. Two changes weakened a check; see the findings. The tests of a gateway's failure now allow a pause of 3 s.
 
 ## Run
 
@@ -28,6 +35,13 @@ The changes of the fault harness, the oracle, the system tests and the promises 
 | Random fault simulation, seeds from 7,200,000 | 3c9f1ed9 | 1,166 seeds passed. |
 | The same, seeds from 7,300,000 | aae5c6b6 | 279 seeds passed. |
 | Twelve selected mutants of the new kernel code | 6b5418af | Ten were detected. A PIT run of that code gave no result in 11 minutes. |
+| Random histories on 14,000 small networks with grid-following sources, against the Python implementation, also with the contraction forced | 9ac2a390 | 218,163 commands: no unsafe permit, no missing preemption, 120 needless conflicts. |
+| The same without such sources | 455c2129 | 186,790 commands: the same, with 23 needless conflicts. |
+| Networks of up to about 150 nodes, against a kernel without regions; the oracle decided each difference | 455c2129, 9ac2a390 | 437,000 commands: no unsafe permit. The oracle timed out on two differences. |
+| Six selected mutants that omit elements of regions or lists | 455c2129 | These comparisons detected all six. |
+| Affected sections on a long-lived state, against a fresh one | 65b18614 | 6,000 comparisons, no difference. |
+| Random fault simulation with IEC 104, seeds from 8,100,000 | 50b99999, before its last fixes | 100 seeds of each kind passed. |
+| `RandomFaultsTest`, seeds from 8,200,000 | 9ac2a390 | 998 of 1,000 cases passed. Two ended without a leader; see the findings. None showed two histories. |
 
 In both extra permits, a disconnector opens while a distant one has a dispatched opening. The prover showed that the command can only change that one's
 load current into a charging current, which no row of `Exposure` counts. A wider region still refuses it, so such a verdict depends on the search limits.
@@ -42,3 +56,13 @@ load current into a charging current, which no row of `Exposure` counts. A wider
 | No test that was run detected these mutants within its time limit: `PermitIndex` ignores `devicesBeforeFirstTrip`; `TravelingDisconnectors` ignores trips | 2894ae3d, af553acb | Mutants | Open. The code is right by reading, and no present claim reaches the second. |
 | A scripted test of the bound on log time was replaced by a weaker one | a4c61763 | Reading | Restored in 8d1dca6a |
 | Two fault checks without enough CPU each failed `SECTION_CHANGE` once | 6813e8ce, 507d4e50 | Two further records, and a test | Open: a change and change back [waited in an RTU's backlog](bugs/starved-section-change.md). |
+| A takeover dropped an uncommitted contradiction, so a closed switch read `OPEN` | The owner path | Simulation | Fixed in 50b99999; the simulation passes |
+| Two events before the fence discarded a retained event, with the same result | The owner path | Simulation | The same |
+| A handover trusted the default of `eventQueue`, and lost an event without a gap in 3 of 14 timings | The owner path | Simulation | The same |
+| An owned station without a command delay counted as a station link, which ended a running command | The owner path | A driver | Fixed in 50b99999, by reading |
+| The fence of a shared queue lacked t3; a handover forgot undecodable data; a gap discarded retained readings; a late record could erase a contradiction | The owner path | Reading | Fixed in 50b99999, by reading |
+| A wrong dispatch: another pending command made a violation count as already present | 851417b8 | A driver | Fixed in dda20b33, with that case as a test |
+| `OpeningHazardCheck` skipped concurrent pairs | 851417b8 | Reading | Restored in 8e3ae2a6 |
+| `GridWideElements` omits a silent reclosing breaker from the recent closings of a permit's retained readings | cfd39514 | A differing verdict, with its limit lowered | Open. No wrong permit was shown. |
+| No leader although all five replicas run: a suspect voter never campaigns, because the member that it has just demoted has a longer log, and the others need the vote of one of them | 9ac2a390 | `RandomFaultsTest` with demotions, seed 8200181; the cause by reading | Open |
+| No leader after a removed voter restarts with an empty disk: nobody dials its address, so the disk does not count as bad. The fix of [replication-145](bugs/replication-145-removed-voter-with-empty-disk.md) needs that dial. | 9ac2a390 | The same with changes of members, seed 8200041 | Open |
