@@ -20,6 +20,8 @@ disks. The restarted replica is [suspect](recovery.md), and only a majority with
    replica could not help in an election after its return.
 5. The removal of one of three voters first makes a demoted member a voter again, even an absent one. **Wrong at first:** it left two voters, and the next lost disk stopped the cluster
    in 8 of 1,000 seeds.
+6. A replica that holds its own demotion, and does not know it to be committed, compares a candidate's log only up to the entry before its newest configuration. It then votes as a removed replica
+   does, which never receives its removal. **Wrong at first:** it compared its whole log, and in one seed blocked every election without being able to lead.
 
 **Safety.** For elections, a demotion is a removal, and a promotion that of any learner; see [changes of members](membership-changes.md). Rule 1 only delays commits.
 

@@ -74,6 +74,12 @@ class RandomFaultsTest {
         runSimulation(seed);
     }
 
+    /** A demotion reaches only a suspect voter and the demoted one, which has the longest log and cannot lead. */
+    @Test
+    void electsALeaderBesideAnUncommittedDemotion() {
+        keepsOneHistoryWhileAbsentVotersAreDemoted(8_200_181);
+    }
+
     @Test
     void repeatsTheExecutionOfASeed() {
         assertThat(new RandomFaultsTest().runSimulation(7)).isEqualTo(runSimulation(7));

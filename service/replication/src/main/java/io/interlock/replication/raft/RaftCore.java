@@ -284,12 +284,20 @@ public final class RaftCore {
 
     /**
      * A learner compares the candidate's log only with its own committed entries. It cannot lead, so a refusal for the
-     * sake of its other entries, whose acknowledgements have never counted, could prevent every election.
+     * sake of its other entries, whose acknowledgements have never counted, could prevent every election. If its
+     * demotion is not known to be committed, it compares all entries before its newest configuration.
      */
     public LogPosition getMinCandidatePosition() {
-        return isNewestOrCommittedVoter()
-                ? log.getLastPosition()
-                : new LogPosition(log.getTermAt(getCommitIndex()), getCommitIndex());
+        if (isVoter()) {
+            return log.getLastPosition();
+        }
+        long index = getCommitIndex();
+        if (log.getCluster().membership().voters().contains(getSelf())) {
+            index = getMembership().demoted().contains(getSelf())
+                    ? Math.max(index, getMembershipIndex() - 1)
+                    : log.getLastIndex();
+        }
+        return new LogPosition(log.getTermAt(index), index);
     }
 
     /** Returns whether a configuration that was stored at the start, or was in effect since, lists this replica as a voter. */
@@ -297,13 +305,9 @@ public final class RaftCore {
         return hasBeenVoter;
     }
 
-    private boolean isNewestOrCommittedVoter() {
-        return isVoter() || log.getCluster().membership().voters().contains(getSelf());
-    }
-
     /** Makes MicroRaft, which compares the whole log, decide by {@link #getMinCandidatePosition}. */
     private RequestVote adaptToLearner(RequestVote request) {
-        return isNewestOrCommittedVoter() || getMinCandidatePosition().isAfter(request.getLastPosition())
+        return isVoter() || getMinCandidatePosition().isAfter(request.getLastPosition())
                 ? request
                 : new RequestVote(request.kind(), request.term(), log.getLastIndex(), log.getLastTerm());
     }
