@@ -63,6 +63,32 @@ class DegradedReplicaTest {
         assertThat(cluster.findLeader()).isPresent();
     }
 
+    /** The leader keeps running, so unlike a restarted replica it no longer dials the removed address. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversBesideARunningLeaderWhileARemovedReplicaStillVotes(boolean isDiskEmpty) {
+        cluster.runForMs(100);
+        cluster.getDisk("r3").setMaxLatencyNs(HUNG_DISK_NS);
+        cluster.awaitSuccess(leader.log.removeMember("r2"));
+        cluster.runForMs(2_000);
+        List.of("r2", "r3").forEach(cluster::crashReplica);
+        cluster.getDisk("r3").setMaxLatencyNs(SimulatedLogCluster.MILLISECOND_NS);
+        if (isDiskEmpty) {
+            cluster.getDisk("r2").replaceFiles(Map.of());
+        }
+        cluster.runForMs(2_000);
+
+        List.of("r2", "r3").forEach(cluster::startReplica);
+        cluster.runForMs(10_000);
+
+        Runnable assertion = () -> assertThat(cluster.findLeader()).isPresent();
+        if (isDiskEmpty) {
+            KnownBugs.expectFailure("replication-145", assertion);
+        } else {
+            assertion.run();
+        }
+    }
+
     @Test
     void refusesATransferToASlowDiskWithoutHoldingAppends() {
         cluster.getDisk("r3").setMaxLatencyNs(400 * SimulatedLogCluster.MILLISECOND_NS);
