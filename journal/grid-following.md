@@ -28,7 +28,7 @@ rows for conflicts. It needs its own conflict condition, because a permitted mov
 
 - **Against the oracle:** 18,000 cases with such sources had no unsafe verdict. A violation was called POSSIBLE instead of CERTAIN in 15 of 3,600.
   `-Dseeds.followingFactor=N` multiplies these seeds in each property test.
-- **Physical histories:** 3,000 with inverters that run on and sustain islands had no accident, except out-of-phase closes behind a sensor that is stuck at dead.
+- **Physical histories:** 22,000 with 146,060 concurrent dispatches, 2,000 of them with inverters that run on and sustain islands, had no accident, except out-of-phase closes behind a sensor that is stuck at dead.
   Planted defects that ignore the rule, or the recent movements, cause accidents.
 - **A cluster:** One restoration run of 100 s on 100 stations with the simulator's inverters had 1,324 dispatches and no accident.
 - **A second reader** compared 218,163 commands with the executable specification, and found no unsafe permit and 120 needless conflicts.

@@ -86,7 +86,6 @@ class OrderLimitTest extends AbstractOrderTest {
         assertThat(Stream.of("waiting99", "waiting100", "indirect")
                         .map(id -> getOrder(id).state()))
                 .containsExactly(State.READY, State.CANCELLED, State.CANCELLED);
-        interlock.submitRequest("bob", new Request.ReleaseSwitches(null, List.of("Q1"), false, null, "upgraded"));
         interlock.changePoint("Q1", PointValue.CLOSED);
         assertThat(getOrder("waiting99").waitsFor()).isEmpty();
         assertThat(interlock.getState().getOrders().getTotalUsage().orderCount())

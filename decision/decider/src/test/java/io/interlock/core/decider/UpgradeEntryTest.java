@@ -106,10 +106,11 @@ class UpgradeEntryTest {
     }
 
     @Test
-    void keepsAReleaseOfFormatLevel2ThatNoOrderUses() {
+    void withdrawsNothingForAnOrderThatWasCreatedAfterTheRestore() {
         TestInterlock interlock = createCluster(2);
         interlock.executeInField(interlock.requestAndDispatch("Q0", Action.OPEN));
-        releaseBreaker(interlock);
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+        createClosingOrder(interlock);
 
         interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
 

@@ -21,6 +21,11 @@ public enum IdType {
         return prefix + "-" + Long.toString(incarnation, Character.MAX_RADIX) + "-" + version;
     }
 
+    /** Returns whether {@code id} is of this type, and was created in an incarnation other than {@code incarnation}. */
+    public boolean hasOtherIncarnation(String id, long incarnation) {
+        return id.startsWith(prefix + "-") && !id.equals(formatId(incarnation, parseVersion(id)));
+    }
+
     /** Returns the network version of the entry that created the order, permit or tag {@code id}. */
     public static long parseVersion(String id) {
         return Long.parseLong(id.substring(id.lastIndexOf('-') + 1));

@@ -14,6 +14,7 @@ import io.interlock.core.decider.check.DecisionContext;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.IdType;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.order.OrderRules;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,7 +38,7 @@ public final class ReleaseDecider {
      * that order may have run in the lost entries, and the breaker may have tripped.
      */
     public static Optional<EntryContent.Answer> createRestoreWithdrawal(InterlockState state) {
-        Set<String> pendingCloses = findPendingCloses(state);
+        Set<String> pendingCloses = findPendingCloses(state, id -> true);
         GridModel model = state.getModel();
         List<String> devices = IntStream.range(0, model.getSwitchCount())
                 .filter(device -> needsWithdrawal(state, device, pendingCloses))
@@ -47,10 +49,11 @@ public final class ReleaseDecider {
 
     /**
      * Returns the entry that follows the upgrade from format level 2, if it needs one. At that level a withdrawal only ended the
-     * release, so any unreleased trip may be withdrawn. A restore may also have hidden the trip of a breaker that an order has yet to close.
+     * release, so any unreleased trip may be withdrawn. A restore may also have hidden the trip of a breaker that an earlier order has yet to close.
      */
     public static Optional<EntryContent.Answer> createUpgradeWithdrawal(InterlockState state, ArchiveLookup archive) {
-        Set<String> pendingCloses = findPendingCloses(state);
+        Set<String> pendingCloses =
+                findPendingCloses(state, id -> IdType.ORDER.hasOtherIncarnation(id, state.getIncarnation()));
         GridModel model = state.getModel();
         Set<String> devices = new LinkedHashSet<>(listArchivedWithdrawals(state, archive));
         IntStream.range(0, model.getSwitchCount())
@@ -92,9 +95,9 @@ public final class ReleaseDecider {
         return devices.isEmpty() ? Optional.empty() : Optional.of(new EntryContent.Answer(receipt, null));
     }
 
-    private static Set<String> findPendingCloses(InterlockState state) {
+    private static Set<String> findPendingCloses(InterlockState state, Predicate<String> orderIdFilter) {
         return state.getOrders().getOrders().stream()
-                .filter(order -> order.state().isActive())
+                .filter(order -> order.state().isActive() && orderIdFilter.test(order.id()))
                 .flatMap(order -> order.steps().stream())
                 .filter(step -> step.completion() == null && step.action() == Action.CLOSE)
                 .map(OrderStep::device)
