@@ -11,12 +11,16 @@ import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.explain.EvidencePath.Evidence;
 import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.contraction.Contraction;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Graph;
+import io.interlock.core.kernel.logic.SingleNodeGraph;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -49,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the claims that have no proof into {@link Reason}s. */
 final class ReasonFactory {
+    /** An island with this many loads is searched on the contracted graph. */
+    private static final int MIN_CONTRACTED_LOAD_COUNT = 64;
 
     private static final int MAX_HOLD_REASON_COUNT = 8;
 
@@ -179,14 +185,7 @@ final class ReasonFactory {
             Atom atom = getLoadAtom(witness);
             WorldSet world = WorldSet.ofSelection(
                     claim.facts(), new Step.PermitPositions(new IntOpenHashSet(witness.activePoints())));
-            state.getWorkspace()
-                    .traversal()
-                    .visitRegion(world, atom.frame(), IntList.of(atom.start()), Barrier.NONE, Long.MAX_VALUE, node -> {
-                        if (world.hasFeature(atom.frame(), node, atom.features(), Truth.TRUE)) {
-                            nodes.add(node);
-                        }
-                        return true;
-                    });
+            collectLoadNodes(world, atom, nodes);
             solution = search.solveFormula(
                     Rules.getRule(rule)
                             .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(nodes), IdIndex.ABSENT)),
@@ -204,6 +203,26 @@ final class ReasonFactory {
         String[] ids = new String[indices.size()];
         Arrays.setAll(ids, index -> model.getLoads().getId(indices.getInt(index)));
         return ViolationDetail.describeLoads(rule, evidence, List.of(ids));
+    }
+
+    /** Adds the targets of {@code atom} in {@code world}. The first world gives the nearest first. Later ones mostly repeat it. */
+    private void collectLoadNodes(WorldSet world, Atom atom, IntSet nodes) {
+        Traversal traversal = state.getWorkspace().traversal();
+        Graph graph = nodes.size() < MIN_CONTRACTED_LOAD_COUNT
+                ? SingleNodeGraph.of(world.getFacts())
+                : traversal.getGraphs().selectGraph(world.getFacts(), atom.frame(), Contraction.Level.GRID);
+        traversal.visitRegion(
+                graph, world, atom.frame(), IntList.of(atom.start()), Barrier.NONE, Long.MAX_VALUE, vertex -> {
+                    if (graph.isTarget(world, atom, vertex, Truth.TRUE)) {
+                        graph.findNode(vertex, node -> {
+                            if (world.isTarget(atom, node, Truth.TRUE)) {
+                                nodes.add(node);
+                            }
+                            return false;
+                        });
+                    }
+                    return true;
+                });
     }
 
     private static Atom getLoadAtom(Solution.Witness witness) {

@@ -55,6 +55,9 @@ final class ConflictCheck {
     /** The steps for {@link ExposedRegions#excludesPermit} before the prover is asked. */
     private static final int SEPARATION_STEP_LIMIT = 128;
 
+    /** Within one dead area, that search fails for every permit. It may fail this often at first, and again for each success. */
+    private static final int MAX_SEPARATION_DEFICIT = 8;
+
     private final RuleCheck rules;
     private final SwitchMovement movement;
     private final ClaimChecker checker;
@@ -66,6 +69,7 @@ final class ConflictCheck {
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
     private int deferralCount;
     private int shortProofCount;
+    private int separationDeficit;
     private boolean hasGridWideRegion;
 
     /** The groups whose regions a longer search cannot reduce. */
@@ -240,9 +244,7 @@ final class ConflictCheck {
         boolean defersCondition = condition == Condition.VIOLATES_STATE_RULE
                 && !conditions.containsKey(condition)
                 && deferralCount++ < MAX_DEFERRAL_COUNT;
-        if ((defersCondition && stillPasses.getAsBoolean())
-                || !counts(condition)
-                || regions.excludesPermit(obligation, groups, SEPARATION_STEP_LIMIT)) {
+        if ((defersCondition && stillPasses.getAsBoolean()) || !counts(condition) || isSeparate(obligation, groups)) {
             return null;
         }
         Claim unmoved = obligation.createClaim(Kind.NO_CONFLICT, view);
@@ -276,6 +278,13 @@ final class ConflictCheck {
                 || (checker.prover().requestsPermitProof(claim)
                         && (stillPasses.getAsBoolean() || checker.isProven(claim)));
         return isSafe ? null : claim;
+    }
+
+    private boolean isSeparate(Obligation obligation, long groups) {
+        boolean isSeparate = separationDeficit < MAX_SEPARATION_DEFICIT
+                && regions.excludesPermit(obligation, groups, SEPARATION_STEP_LIMIT);
+        separationDeficit += isSeparate ? -MAX_SEPARATION_DEFICIT : 1;
+        return isSeparate;
     }
 
     /**

@@ -8,7 +8,6 @@ import io.interlock.core.model.Adjacency;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * So must one about a recent closing, unless a terminal reaches a grid-following source and no sensor in {@link View#OBSERVATION}.
  */
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
-    private static final int COARSE_STEP_LIMIT = 1_024;
 
     /**
      * Returns the elements, or null if that takes more than {@code stepLimit} steps. A proof refers to their order, which is that
@@ -75,10 +73,12 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         GridWideElements shared = traversal.getGraphs().getGridWideElements(facts);
         IntStream devices;
         if (feature == Feature.RECENT_CLOSING) {
-            IntList closings = fixesKnownSwitch
-                    ? GridWideElements.findRecentClosings(facts, frame, traversal)
-                    : shared.listRecentClosings(traversal);
-            devices = selectInRegion(closings, facts, traversal);
+            boolean isShared =
+                    !fixesKnownSwitch && frame.view() == View.CONDUCTING && (barrierFeatures & Feature.SOURCE) != 0;
+            devices = isShared
+                    ? shared.streamRecentClosings(start, traversal)
+                    : GridWideElements.findRecentClosings(facts, frame, traversal)
+                            .intStream();
         } else {
             devices = fixesKnownSwitch
                     ? facts.streamTravelingDevices()
@@ -86,27 +86,6 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         }
         WorldSet worlds = new WorldSet(facts);
         return IntArrayList.toList(devices.filter(device -> isElement(worlds, device)));
-    }
-
-    /** Keeps the {@code devices} with a terminal in the coarse region, or all if that is large. */
-    private IntStream selectInRegion(IntList devices, Facts facts, Traversal traversal) {
-        if (devices.isEmpty()) {
-            return IntStream.empty();
-        }
-        Graph graph = traversal.getGraphs().selectGraph(facts, frame, Level.COARSE);
-        IntSet vertices = new IntOpenHashSet();
-        boolean isComplete = traversal.visitRegion(
-                graph,
-                Traversal.selectWorlds(graph, new WorldSet(facts)),
-                frame,
-                IntList.of(start),
-                new Barrier(barrierFeatures),
-                COARSE_STEP_LIMIT,
-                vertices::add);
-        return devices.intStream()
-                .filter(device -> !isComplete
-                        || vertices.contains(graph.findVertex(facts.getModel().getNode1(device)))
-                        || vertices.contains(graph.findVertex(facts.getModel().getNode2(device))));
     }
 
     private void addElements(Graph graph, WorldSet worlds, int vertex, IntSet elements) {

@@ -1,16 +1,21 @@
 package io.interlock.core.kernel.logic;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,11 @@ final class GridWideElements {
     private final long changeCount;
     private @Nullable IntList travelingDisconnectors;
     private @Nullable IntList recentClosings;
+
+    /** The coarse vertices that each recent closing may reach without a grid-forming source, in {@link #islandGeneration}. */
+    private final Int2ObjectMap<IntSet> islandsByClosing = new Int2ObjectOpenHashMap<>();
+
+    private long islandGeneration;
 
     GridWideElements(NetworkState state, int commandedDevice) {
         widest = new Facts(state).withStatus(commandedDevice, Status.UNKNOWN).withTripsAfter(Long.MIN_VALUE);
@@ -45,11 +55,45 @@ final class GridWideElements {
         return travelingDisconnectors;
     }
 
-    IntList listRecentClosings(Traversal traversal) {
+    /** Returns those that {@code start} may reach without a grid-forming source. All permits of a dead area share the searches for that. */
+    IntStream streamRecentClosings(int start, Traversal traversal) {
         if (recentClosings == null) {
             recentClosings = findRecentClosings(widest, Frame.CONDUCTING, traversal);
         }
-        return recentClosings;
+        Graph graph = traversal.getGraphs().selectGraph(widest, Frame.CONDUCTING, Level.COARSE);
+        long generation = traversal.getGraphs().getContraction(widest.state()).getGeneration();
+        if (generation != islandGeneration) {
+            islandsByClosing.clear();
+            islandGeneration = generation;
+        }
+        return recentClosings
+                .intStream()
+                .filter(closing -> findIsland(closing, graph, traversal).contains(graph.findVertex(start)));
+    }
+
+    private IntSet findIsland(int closing, Graph graph, Traversal traversal) {
+        IntList terminals = IntList.of(
+                widest.getModel().getNode1(closing), widest.getModel().getNode2(closing));
+        IntSet island = islandsByClosing.get(closing);
+        if (island == null) {
+            IntList ends = IntArrayList.toList(terminals.intStream().map(graph::findVertex));
+            island = islandsByClosing.values().stream()
+                    .filter(other -> other.containsAll(ends))
+                    .findFirst()
+                    .orElse(new IntOpenHashSet());
+            if (island.isEmpty()) {
+                traversal.visitRegion(
+                        graph,
+                        new WorldSet(widest),
+                        Frame.CONDUCTING,
+                        terminals,
+                        new Barrier(Feature.SOURCE),
+                        Long.MAX_VALUE,
+                        island::add);
+            }
+            islandsByClosing.put(closing, island);
+        }
+        return island;
     }
 
     /**
