@@ -11,8 +11,11 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.search.PathFinder.Outcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +36,9 @@ final class Bounds {
     private static final int STEPS_PER_ELEMENT = 64;
 
     private static final int MIN_GRID_WIDE_VISITS = 512;
+
+    private static final int MAX_REFUTED_ELEMENT_COUNT = 4_096;
+    private static final int TRIED_ELEMENT_COUNT = 64;
 
     private final SearchCache cache;
     /** The value that a point needs for a path to be possible. */
@@ -200,7 +206,10 @@ final class Bounds {
         budget.requireSteps();
         attempt.limit = visitLimit;
         return region.isComplete() && region.getVisitCount() <= visitLimit
-                ? completeDomain(attempt, new Step.Enumeration(domain, false), listElements(domain, region, budget))
+                ? completeDomain(
+                        attempt,
+                        new Step.Enumeration(domain, false),
+                        selectTriedElements(domain, listElements(domain, region, budget)))
                 : attempt;
     }
 
@@ -218,6 +227,22 @@ final class Bounds {
             }
         }
         return IntList.of();
+    }
+
+    /**
+     * No proof can refute each of so many recent closings within a work limit. A violating world needs just one, so the search tries the
+     * nearest. If it refutes those, the kernel rejects that proof, and the claim stays undecided.
+     */
+    private IntList selectTriedElements(Domain domain, IntList elements) {
+        if (domain.feature() != Feature.RECENT_CLOSING || elements.size() <= MAX_REFUTED_ELEMENT_COUNT) {
+            return elements;
+        }
+        Facts facts = cache.worlds.getFacts();
+        GridModel model = facts.getModel();
+        char[] distances = cache.workspace.getDistancesTo(model.getNodeStation(domain.start()));
+        IntList tried = new IntArrayList(domain.listGridWideElements(facts, cache.workspace.traversal()));
+        tried.sort((one, other) -> distances[model.getPointStation(one)] - distances[model.getPointStation(other)]);
+        return tried.isEmpty() ? elements : tried.subList(0, Math.min(tried.size(), TRIED_ELEMENT_COUNT));
     }
 
     private static Attempt completeDomain(Attempt attempt, Step.Enumeration step, IntList elements) {

@@ -27,7 +27,7 @@ final class CaseSearch {
     /** From the round with this limit on, each round is followed by a search for a {@linkplain #refuteLocally local proof}. */
     private static final int MIN_LOCAL_PROOF_VISITS = 128;
 
-    /** The steps for the literals of a case that a further split can narrow. */
+    /** The first limit for the literals of a case that a further split can narrow. */
     private static final long PARTIAL_CASE_STEPS = 16_000;
 
     private final Bounds bounds;
@@ -39,6 +39,7 @@ final class CaseSearch {
 
     private final Map<IntSet, Bounds> worldsByActivePoints = new HashMap<>();
     private Solution.@Nullable Witness witness;
+    private long partialCaseSteps = PARTIAL_CASE_STEPS;
     /** The step count at which the current search for a local proof ends. */
     private long localProofEndStep;
 
@@ -98,12 +99,14 @@ final class CaseSearch {
         }
         // A case with fewer literals has more worlds, but can be harder: a further literal often confines its paths.
         Node openDisjunction = tree.findOpenDisjunction();
-        long stepLimit = openDisjunction == null ? Long.MAX_VALUE : PARTIAL_CASE_STEPS;
+        long stepLimit = openDisjunction == null ? Long.MAX_VALUE : partialCaseSteps;
         switch (solveLiterals(tree.listRequiredLiterals(), depth, stepLimit)) {
             case null -> {
                 if (openDisjunction == null) {
                     throw new Budget.ExhaustedException();
                 }
+                // The cases share most literals, so a route that needs more steps would fail in each of them.
+                partialCaseSteps *= 2;
                 return splitDisjunction(openDisjunction, depth, this::refuteCase);
             }
             case ConjunctionSolver.Satisfied(IntList activePoints) -> {

@@ -134,8 +134,8 @@ final class ConjunctionSolver {
     }
 
     /**
-     * Returns a connection that explains why the routes close the forbidden path of {@code violation}, or null. A barrier in a larger
-     * frame needs a literal that joins a route to the start of that path. Even then no cut of the route can use that barrier, so its
+     * Returns a connection that explains why the routes close the forbidden path of {@code violation}, or null. A route gets a barrier only from a
+     * literal that joins it to the start of that path. If the barrier is in a larger frame, no cut of the route can use it, so its
      * entry into it becomes a case of its own: one refutes the entry, and the other has it as a barrier in the frame of the route.
      */
     private @Nullable Atom selectConnection(
@@ -151,7 +151,7 @@ final class ConjunctionSolver {
         for (Literal literal : forbidden.isConnection() || entry == IdIndex.ABSENT ? List.<Literal>of() : required) {
             Atom route = literal.atom();
             Atom lifted = route.withStart(forbidden.frame(), route.start());
-            if (!route.frame().equals(forbidden.frame()) && route.impliesAtom(lifted, cache.worlds)) {
+            if (route.impliesAtom(lifted, cache.worlds)) {
                 Atom entering = ((Literal) route.frame().connects(route.start(), entry)).atom();
                 if (!isDecided(entering)
                         && budget.findPath(routed, entering, Truth.TRUE, LOCAL_SEARCH_VISITS)
@@ -161,7 +161,11 @@ final class ConjunctionSolver {
                                     & ~Barrier.deriveFrom(literals, lifted, cache.worlds)
                                             .features())
                             == 0;
-                    return hasBarrier || isDecided(joining) ? entering : joining;
+                    if (!hasBarrier && !isDecided(joining) && forbidden.start() != route.start()) {
+                        return joining;
+                    } else if (!route.frame().equals(forbidden.frame())) {
+                        return entering;
+                    }
                 }
             }
         }

@@ -8,6 +8,7 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A resumable search of a {@link SearchGraph}. It numbers the nodes in the order in which it reaches them. */
@@ -28,8 +29,8 @@ final class Exploration {
     /** The numbers of the nodes that lead toward a source. */
     private final PooledList preferredNumbers;
 
-    /** After {@link #directToward}: the distance of each station, and the waiting nodes by distance and then by number. */
-    private char @Nullable [] distances;
+    /** After {@link #directToward}: the distance of each node, and the waiting nodes by distance and then by number. */
+    private @Nullable IntUnaryOperator distanceByNode;
 
     private @Nullable LongHeapPriorityQueue nearestNumbers;
     private int goalStation = IdIndex.ABSENT;
@@ -119,20 +120,26 @@ final class Exploration {
     void directToward(int goal) {
         int station = graph.model.getNodeStation(goal);
         if (station != goalStation) {
-            goalStation = station;
-            distances = graph.workspace.getDistancesTo(station);
-            nearestNumbers = new LongHeapPriorityQueue();
-            for (int number = 0; number < getSize(); number++) {
-                if ((entries.getWord(number) & EXPANDED_FLAG) == 0) {
-                    enqueueByDistance(number, getNode(number));
-                }
-            }
-            graph.workspace.addVisits(nearestNumbers.size() / Workspace.VISITS_PER_STEP);
+            char[] distances = graph.workspace.getDistancesTo(station);
+            directToward(goal, node -> distances[graph.model.getNodeStation(node)]);
         }
     }
 
+    /** As {@link #directToward(int)}, with a better estimate than the number of lines. */
+    void directToward(int goal, IntUnaryOperator newDistanceByNode) {
+        goalStation = graph.model.getNodeStation(goal);
+        distanceByNode = newDistanceByNode;
+        nearestNumbers = new LongHeapPriorityQueue();
+        for (int number = 0; number < getSize(); number++) {
+            if ((entries.getWord(number) & EXPANDED_FLAG) == 0) {
+                enqueueByDistance(number, getNode(number));
+            }
+        }
+        graph.workspace.addVisits(nearestNumbers.size() / Workspace.VISITS_PER_STEP);
+    }
+
     private void enqueueByDistance(int number, int node) {
-        long distance = requireNonNull(distances)[graph.model.getNodeStation(node)];
+        long distance = requireNonNull(distanceByNode).applyAsInt(node);
         requireNonNull(nearestNumbers).enqueue((distance << Integer.SIZE) | number);
     }
 

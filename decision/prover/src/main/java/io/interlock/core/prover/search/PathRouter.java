@@ -26,6 +26,9 @@ final class PathRouter {
 
     static final int LONG_COMPONENT_SIZE = 2_048;
 
+    /** A longer route costs more than a search of the coarse graph that guides it. */
+    private static final int UNGUIDED_ROUTE_VISITS = 4_096;
+
     private final List<Literal> literals;
     private final Budget budget;
     private boolean hasTruncatedFilter;
@@ -125,6 +128,9 @@ final class PathRouter {
         if (budget.advanceSearch(search, 2 * CutSearch.EXACT_VISIT_LIMIT) == PathFinder.Outcome.LIMIT_REACHED
                 && CutSearch.ofStart(cache, atom, barrier).checkOnCoarseGraph()) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
+        }
+        if (budget.advanceSearch(search, UNGUIDED_ROUTE_VISITS) == PathFinder.Outcome.LIMIT_REACHED) {
+            search.followCoarseRoute(barrier);
         }
         budget.advanceSearch(search, Long.MAX_VALUE);
         budget.requireSteps();

@@ -1,10 +1,19 @@
 package io.interlock.core.prover.search;
 
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.contraction.Contraction;
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Graph;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.search.PathFinder.Outcome;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +105,28 @@ final class PathSearch {
             }
         }
         return outcome;
+    }
+
+    /**
+     * Lets the search from the target of a connection follow the order in which a search of the coarse graph from the start avoids
+     * {@code barrier}. The number of lines ignores the barrier, and so leads a long route into every dead end of a silent area.
+     */
+    void followCoarseRoute(Barrier barrier) {
+        if (!graph.isContracted || !atom.isConnection()) {
+            return;
+        }
+        Traversal traversal = graph.workspace.traversal();
+        Graph coarse =
+                traversal.getGraphs().selectGraph(graph.worlds.getFacts(), graph.frame, Contraction.Level.COARSE);
+        int target = coarse.findVertex(atom.target());
+        Int2IntMap numbers = new Int2IntOpenHashMap();
+        numbers.defaultReturnValue(Integer.MAX_VALUE);
+        traversal.visitRegion(
+                coarse, graph.worlds, graph.frame, IntList.of(atom.start()), barrier, Long.MAX_VALUE, vertex -> {
+                    numbers.put(vertex, numbers.size());
+                    return vertex != target;
+                });
+        requireNonNull(backward).directToward(atom.start(), node -> numbers.get(coarse.findVertex(node)));
     }
 
     Outcome getOutcome() {
