@@ -98,7 +98,7 @@ final class GridWideElements {
 
     /**
      * Returns the switches that may have closed recently, at the nodes that a grid-following source reaches without being observed. On
-     * any readings, such a switch has moved, has a permit, or is the commanded one.
+     * any readings, such a switch has moved, has a permit, may reclose, or is the commanded one.
      */
     static IntList findRecentClosings(Facts facts, Frame frame, Traversal traversal) {
         Graph graph = SingleNodeGraph.of(facts);
@@ -107,6 +107,7 @@ final class GridWideElements {
             if (facts.getModel().getNode2(point) != IdIndex.ABSENT
                     && (point == facts.replacedKey()
                             || facts.hasQualifier(point)
+                            || facts.state().isReclosing(point)
                             || (facts.state().getStatus(point) & Status.PERMITS) != 0)) {
                 devices.add(point);
             }

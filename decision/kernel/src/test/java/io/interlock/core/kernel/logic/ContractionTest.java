@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.contraction.Contraction.Level;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.NetworkVersion;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
@@ -39,6 +42,28 @@ class ContractionTest {
                 .forEach(device -> state.setReading(
                         device,
                         model.getSwitch(device).normalPosition() == Position.CLOSED ? Reading.CLOSED : Reading.OPEN));
+    }
+
+    /** bus -[Q]- farm. On its retained reading, the silent breaker may reclose, although it has neither a permit nor a qualifier. */
+    @Test
+    void listsASilentBreakerThatMayRecloseAsARecentClosing() {
+        GridModel farmModel = new TestNetworkBuilder()
+                .addBreaker("Q", "bus", "farm", Position.CLOSED)
+                .addFollowingSource("W", "farm")
+                .buildModel();
+        NetworkState farmState = new NetworkState(farmModel);
+        farmState.changeReading(0, Reading.OPEN, 1);
+        farmState.setReclosing(0, true);
+        farmState.changeReading(0, Reading.STALE, 3);
+        Facts retained = new Facts(farmState)
+                .withRetainedReadings(new OutstandingCommand(
+                        "P", "operator", new Command(0, Action.CLOSE, false), OutstandingCommand.Phase.ISSUED, 2, 0));
+        Domain domain = new Domain(
+                Frame.CONDUCTING, farmModel.getNodes().requireIndex("bus"), Feature.RECENT_CLOSING, Feature.SOURCE);
+
+        assertThat(domain.listGridWideElements(retained, new Traversal(farmModel, new CountingMeter()))
+                        .toIntArray())
+                .containsExactly(0);
     }
 
     @Test
