@@ -211,9 +211,12 @@ final class ReasonFactory {
         Graph graph = nodes.size() < MIN_CONTRACTED_LOAD_COUNT
                 ? SingleNodeGraph.of(world.getFacts())
                 : traversal.getGraphs().selectGraph(world.getFacts(), atom.frame(), Contraction.Level.GRID);
+        // An earlier world had either all nodes of a vertex or none.
+        IntSet listedVertices = IntOpenHashSet.toSet(nodes.intStream().map(graph::findVertex));
         traversal.visitRegion(
                 graph, world, atom.frame(), IntList.of(atom.start()), Barrier.NONE, Long.MAX_VALUE, vertex -> {
-                    if (graph.isTarget(world, atom, vertex, Truth.TRUE)) {
+                    if (!listedVertices.contains(vertex)
+                            && graph.hasFeature(world, atom.frame(), vertex, atom.features(), Truth.TRUE)) {
                         graph.findNode(vertex, node -> {
                             if (world.isTarget(atom, node, Truth.TRUE)) {
                                 nodes.add(node);

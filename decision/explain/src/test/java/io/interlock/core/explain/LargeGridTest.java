@@ -19,6 +19,8 @@ import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.SweepingSupportCache;
@@ -41,6 +43,28 @@ class LargeGridTest {
     private final GridModel model = scenario.getModel();
     private final TopologyState state = scenario.getState();
     private final SplittableRandom random = new SplittableRandom(1);
+
+    /** G -[Q]- n0 -[F1]- n1 ..., with a load at each node, and ten more behind breakers that have a permit to close. */
+    @Test
+    void listsEveryLoadOfALargeIsland() {
+        int loadCount = 2_000;
+        TestNetworkBuilder builder =
+                new TestNetworkBuilder().addSource("G", "g").addBreaker("Q", "g", "n0", Position.CLOSED);
+        for (int index = 1; index <= loadCount; index++) {
+            builder.addBreaker(
+                            "F" + index,
+                            "n" + (index <= 11 ? 0 : index - 1),
+                            "n" + index,
+                            index <= 10 ? Position.OPEN : Position.CLOSED)
+                    .addLoad("D" + index, "n" + index);
+        }
+        Scenario island = new Scenario(builder.buildDefinition());
+        IntStream.rangeClosed(1, 10).forEach(index -> island.addPermit(closeDevice("F" + index)));
+
+        assertThat(island.checkCommand(openDevice("Q")).reasons())
+                .flatExtracting(Reason::loads)
+                .hasSize(loadCount);
+    }
 
     @Test
     void opensABreakerInASilentGridWithPermitsThatNoOpeningEndangers() {

@@ -5,9 +5,6 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * The components of one state that lines, transformers and closed <em>plain</em> switches form. A point is plain if it is
@@ -28,10 +25,6 @@ public final class Contraction {
         COARSE
     }
 
-    /** Selects the nodes of one vertex to which the model gives one of {@code features}. */
-    public record FeatureQuery(Level level, int vertex, int features) {}
-
-    private final Map<FeatureQuery, IntList> featureNodes = new HashMap<>();
     private final NetworkState state;
     private final GridModel model;
     private final StationComponents stations;
@@ -65,7 +58,6 @@ public final class Contraction {
         contractStations(0, Integer.MAX_VALUE);
         if (!isJoined) {
             components.joinStations();
-            featureNodes.clear();
             isJoined = true;
         }
     }
@@ -93,11 +85,6 @@ public final class Contraction {
     /** Returns a number that changes whenever a vertex may change. */
     public long getGeneration() {
         return generation;
-    }
-
-    /** Returns the answers that searches have stored since a vertex last changed. */
-    public Map<FeatureQuery, IntList> getFeatureNodes() {
-        return featureNodes;
     }
 
     public boolean isPlain(int point) {

@@ -7,7 +7,6 @@ import io.interlock.core.kernel.contraction.Contraction;
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.contraction.VertexRecord;
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
@@ -22,7 +21,6 @@ import java.util.function.IntPredicate;
 /** The vertices of a {@link Contraction} at one level, for one view. It is valid as long as the generation of that stays the same. */
 final class ContractedGraph implements Graph {
     private static final int POINTS_PER_STEP = 16;
-    private static final int MAX_SCANNED_IGNORED_COUNT = 16;
 
     private final Contraction contraction;
     private final Level level;
@@ -108,34 +106,8 @@ final class ContractedGraph implements Graph {
         return hasFeature(worlds, atom.frame(), vertex, atom.features(), bound)
                 && (ignoredNodes == null
                         || !isExact(vertex)
-                        || (ignoredNodes.size() <= MAX_SCANNED_IGNORED_COUNT
-                                && ignoredNodes.intStream().noneMatch(node -> findVertex(node) == vertex))
-                        || hasTargetNode(worlds, atom, vertex, bound));
-    }
-
-    /** An island can have thousands of ignored loads, so a search that finds no other keeps their nodes for the next one. */
-    private boolean hasTargetNode(WorldSet worlds, Atom atom, int vertex, Truth bound) {
-        IntPredicate isTarget = node -> worlds.isTarget(atom, node, bound);
-        if ((atom.features() & ~Feature.FIXED) != 0) {
-            return findNode(vertex, isTarget) != IdIndex.ABSENT;
-        }
-        Contraction.FeatureQuery query = new Contraction.FeatureQuery(level, vertex, atom.features());
-        IntList known = contraction.getFeatureNodes().get(query);
-        if (known != null) {
-            meter.addSteps(known.size() / POINTS_PER_STEP);
-            return known.intStream().anyMatch(isTarget);
-        }
-        IntList nodes = new IntArrayList();
-        boolean isFound = findNode(
-                        vertex,
-                        node -> worlds.hasFeature(atom.frame(), node, atom.features(), bound)
-                                && nodes.add(node)
-                                && isTarget.test(node))
-                != IdIndex.ABSENT;
-        if (!isFound) {
-            contraction.getFeatureNodes().put(query, nodes);
-        }
-        return isFound;
+                        || ignoredNodes.intStream().noneMatch(node -> findVertex(node) == vertex)
+                        || findNode(vertex, node -> worlds.isTarget(atom, node, bound)) != IdIndex.ABSENT);
     }
 
     private boolean hasPointFeature(WorldSet worlds, Frame frame, int vertex, int features, Truth bound) {

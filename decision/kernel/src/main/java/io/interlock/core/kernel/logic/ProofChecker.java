@@ -31,11 +31,8 @@ public final class ProofChecker {
     private final long endStep;
     private final Map<Domain, IntList> domains = new HashMap<>();
     private final Map<Domain, IntList> instances = new HashMap<>();
-    private final Set<ValidCut> validCuts = new HashSet<>();
-    private final Map<Quantifier, Junction> expansions = new Object2ObjectArrayMap<>();
 
-    /** Several cases of a proof often end with the same cut. */
-    private record ValidCut(WorldSet worlds, Step.Cut cut, Barrier barrier) {}
+    private final Map<Quantifier, Junction> expansions = new Object2ObjectArrayMap<>();
 
     private ProofChecker(Traversal traversal, List<Step> proof, long stepLimit) {
         this.traversal = traversal;
@@ -97,7 +94,7 @@ public final class ProofChecker {
                     return required.stream()
                                     .anyMatch(literal -> literal.isPositive()
                                             && literal.atom().impliesAtom(cut.atom(), worlds))
-                            && checkCutOnce(worlds, required, cut);
+                            && checkCut(worlds, required, cut, traversal, getRemainingSteps());
                 }
                 default -> {
                     return false;
@@ -114,12 +111,6 @@ public final class ProofChecker {
             }
         }
         return true;
-    }
-
-    private boolean checkCutOnce(WorldSet worlds, Set<Literal> assumptions, Step.Cut cut) {
-        ValidCut key = new ValidCut(worlds, cut, Barrier.deriveFrom(assumptions, cut.atom(), worlds));
-        return validCuts.contains(key)
-                || (checkCut(worlds, assumptions, cut, traversal, getRemainingSteps()) && validCuts.add(key));
     }
 
     private long getRemainingSteps() {

@@ -249,28 +249,6 @@ class ContractionPropertyTest {
         });
     }
 
-    /** The second search of a vertex uses the nodes that the first has stored. */
-    @Test
-    void findsATargetOutsideManyIgnoredNodes() {
-        assertForEachQuery(query -> {
-            Graph graph = query.selectGraph(Level.GRID);
-            int features = query.network.drawNode() % 2 == 0 ? Feature.LOAD : Feature.BRANCH;
-            int vertex = graph.findVertex(query.network.drawNode());
-            boolean hasTarget = false;
-            for (int keptNode : IntList.of(IdIndex.ABSENT, query.network.drawNode(), vertex)) {
-                IntSet ignoredNodes = IntOpenHashSet.toSet(query.streamNodes().filter(node -> node != keptNode));
-                Atom atom = new Atom(query.frame, vertex, features, IdIndex.ABSENT, ignoredNodes);
-                hasTarget = keptNode != IdIndex.ABSENT
-                        && graph.findVertex(keptNode) == vertex
-                        && query.worlds.isTarget(atom, keptNode, Truth.TRUE);
-
-                assertThat(graph.isTarget(query.worlds, atom, vertex, Truth.TRUE))
-                        .isEqualTo(hasTarget);
-            }
-            return hasTarget;
-        });
-    }
-
     /** {@code check} returns whether the query had the case that it is about. A twentieth of all must. */
     private static void assertForEachQuery(Predicate<Query> check) {
         int relevantCount = 0;

@@ -231,6 +231,9 @@ final class SearchGraph {
 
     /** Returns false if {@code atom} has no features. */
     boolean isTarget(Atom atom, int vertex) {
+        if (isContracted && FeatureNodeCache.appliesTo(atom)) {
+            return !atom.isConnection() && workspace.featureNodes.hasTarget(this, atom, vertex);
+        }
         return isContracted
                 ? !atom.isConnection() && vertices.isTarget(worlds, atom, vertex, bound)
                 : isTargetNode(atom, vertex);

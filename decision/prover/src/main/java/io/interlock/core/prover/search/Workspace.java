@@ -24,6 +24,7 @@ public final class Workspace {
     final ArrayPool pool = new ArrayPool();
 
     final HoldViolationCache holdViolations = new HoldViolationCache();
+    final FeatureNodeCache featureNodes = new FeatureNodeCache();
 
     /**
      * The permits whose optional search for a proof that they still pass a rule has reached its limit. Without a support, such a
