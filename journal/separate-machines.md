@@ -170,3 +170,13 @@ an hour, without an activation or a kill, with p99 30 and no failure.
 
 Apart from the 5 to 10 s after those events, the full restoration's dispatches and emergency requests have a p99 of 51 to 243. No run had an accident
 or a verification mismatch.
+
+## After the concurrent checks
+
+**Questions.** On one machine with 32 cores, the large size with 300 consoles saturates the host, and 12,600 stations do not fit. So that machine cannot say:
+
+1. What are the slowest answers of the large restoration, also with consoles, bursts and a model update, when each replica has its own 8 cores?
+2. What does a failed leader cost there, and how does 4.0.0 do on the same hosts?
+3. Does three times the large size answer routine load in time, and survive a model update?
+
+The smallest cluster for that has eight hosts of 8 cores: three replicas, two gateways, two for the field, and one for the load.

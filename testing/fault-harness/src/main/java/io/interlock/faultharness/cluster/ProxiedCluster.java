@@ -192,8 +192,16 @@ public final class ProxiedCluster implements AutoCloseable {
         network.setDelay(senders, receivers, delayMs);
     }
 
-    public ProxyNetwork getNetwork() {
-        return network;
+    public void isolateSite(String processName) {
+        network.isolateSite(processName);
+    }
+
+    public void setLossPercent(double lossPercent) {
+        network.setLossPercent(lossPercent);
+    }
+
+    public void delayProcess(String processName, long delayMs) {
+        network.delayProcess(processName, delayMs);
     }
 
     /** See {@link ProxyNetwork#healLinks}. */

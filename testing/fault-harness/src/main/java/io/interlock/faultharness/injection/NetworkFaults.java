@@ -20,16 +20,16 @@ record NetworkFaults(FaultContext context) {
 
     String isolateSite() {
         String leader = context.listLeaderFirst().getFirst();
-        context.getCluster().getNetwork().isolateSite(leader);
+        context.getCluster().isolateSite(leader);
         context.holdFault();
         context.getCluster().healLinks(context.random().nextBoolean());
         return "of " + leader;
     }
 
     String losePackets() {
-        context.getCluster().getNetwork().setLossPercent(LOSS_PERCENT);
+        context.getCluster().setLossPercent(LOSS_PERCENT);
         Timing.sleepMs(LONG_FAULT_MS);
-        context.getCluster().getNetwork().setLossPercent(0);
+        context.getCluster().setLossPercent(0);
         return LOSS_PERCENT + "% between sites";
     }
 
@@ -37,7 +37,7 @@ record NetworkFaults(FaultContext context) {
     String delayLeader() {
         String leader = context.listLeaderFirst().getFirst();
         for (long delayMs = 1; delayMs <= LEADER_DELAY_MS; delayMs++) {
-            context.getCluster().getNetwork().delayProcess(leader, delayMs);
+            context.getCluster().delayProcess(leader, delayMs);
             Timing.sleepMs(2);
         }
         context.holdFault();
