@@ -1,5 +1,7 @@
 # Overload
 
+[Concurrent checks](concurrent-checks.md#overload) has the changes of 5.0.0.
+
 ## Problem
 
 One account may carry the whole legitimate load, so a per-user rate limit would be either useless or wrong. Yet a flooding

@@ -105,6 +105,20 @@ class OverloadTest {
     }
 
     @Test
+    void shedsNoRequestOfAUserWhoHasFewBehindAStallAndAFlood() {
+        leader.getWorker().pause();
+        List<CompletableFuture<Resource>> flood = submitCommands(leader, "alice", Action.CLOSE, 300);
+        world.runFor(MILLISECONDS.toNanos(1));
+        List<CompletableFuture<Resource>> calls = submitCommands(leader, "bob", Action.CLOSE, 8);
+        world.runFor(MILLISECONDS.toNanos(250));
+
+        leader.getWorker().resume();
+
+        assertThat(awaitFailures(calls)).isEmpty();
+        assertThat(awaitFailures(flood)).isNotEmpty();
+    }
+
+    @Test
     void shortensTheQueueOnlyWhileAnOverloadLasts() {
         leader.setDecisionDurationMs(1);
         List<CompletableFuture<Resource>> calls = new ArrayList<>();

@@ -107,12 +107,16 @@ public final class FairQueue<T> {
     /**
      * Removes and returns the items that satisfy {@code isExpired}, at most {@code maxCount}. It tests
      * each user's items of each priority from the oldest up to the first that has not expired, and no user loses a turn.
+     * It skips each user with at most {@code maxExemptCount} items.
      */
-    public List<T> removeExpiredItems(Predicate<T> isExpired, int maxCount) {
+    public List<T> removeExpiredItems(Predicate<T> isExpired, int maxCount, int maxExemptCount) {
         List<T> expiredItems = new ArrayList<>();
         Iterator<UserQueue<T>> queues = queueByUser.sequencedValues().reversed().iterator();
         while (expiredItems.size() < maxCount && queues.hasNext()) {
             UserQueue<T> queue = queues.next();
+            if (queue.size <= maxExemptCount) {
+                continue;
+            }
             for (ArrayDeque<T> items : queue.itemsByPriority) {
                 while (expiredItems.size() < maxCount && !items.isEmpty() && isExpired.test(items.getFirst())) {
                     expiredItems.add(items.removeFirst());

@@ -58,6 +58,9 @@ public final class Sequencer {
     /** A pass may take half as long as the telemetry before it, so that requests advance while gateways catch up. */
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(20);
 
+    /** A user with no more waiting requests than this has not caused the backlog, and none of them is shed for its delay. */
+    private static final int MAX_EXEMPT_REQUESTS_PER_USER = 8;
+
     /** Holds what three replicas admit of one user. */
     private static final int QUEUE_CAPACITY_FACTOR = 3;
 
@@ -299,7 +302,8 @@ public final class Sequencer {
 
         for (QueuedRequest request : queue.removeExpiredItems(
                 queued -> nowMs - queued.arrivalLogTimeMs() > delayLimit.getLimitMs(queued.priority(), nowMs),
-                queue.getSize() - MAX_REQUESTS_PER_PASS)) {
+                queue.getSize() - MAX_REQUESTS_PER_PASS,
+                MAX_EXEMPT_REQUESTS_PER_USER)) {
             if (!answerWithoutDeciding(request)) {
                 shedRequest(
                         request,

@@ -77,8 +77,9 @@ public final class FollowerVerifier {
 
     /** Starts the workers that the added decisions need. One call for many saves the cost of waking a thread for each. */
     public synchronized void startWorkers() {
-        int neededCount =
-                Math.min(workers.getWorkerCount(), Math.ceilDiv(pendingDecisions.size(), DECISIONS_PER_WORKER));
+        // The other cores apply and acknowledge entries, for which the leader waits.
+        int neededCount = Math.min(
+                Math.ceilDiv(workers.getWorkerCount(), 2), Math.ceilDiv(pendingDecisions.size(), DECISIONS_PER_WORKER));
         for (; activeWorkerCount < neededCount; activeWorkerCount++) {
             workers.submitBackgroundTask(this::verifyPendingDecisions);
         }
