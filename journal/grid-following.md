@@ -58,6 +58,8 @@ Seed 1, measured before the later work on [searches](contracted-searches.md). Th
 | | French, with the overlay | 7,640 | not counted | 12 | 4,558 | 67,762 |
 
 Only the last 12 undecided requests concern the new rule. In two blackouts, listing the loads of a refused opening took up to 13 million steps.
+After that work, none of these traces has an undecided request, and the longest takes 362,138 steps. The means of the blackouts fell to 8,744, 4,879 and 16,718.
+Seed 2 of the last three rows was new data, and had no undecided request either.
 
 **A mistake.** The first traces gave the physics the node indices of `GridModel`, which sorts by station. So their sensors contradicted the topology on these grids.
 
@@ -82,6 +84,4 @@ A portable earth was refused at each of 300 stopped sources.
 **A step that must wait.** In a full storm, a source's breaker could not be opened, so the plan disconnected its load instead. The next close was refused, because that opening
 was recent. A study has no clock, so the manual and the refusal tell the operator to wait 3 s, and the benchmark does.
 
-**Open: full French storms.** With silent stations, holds and bad readings, seed 1 restores 98.85% with one override. Seed 2 ends at a refusal in its second plan:
-two orders close breakers at once, and one of them connects a source whose own breaker is unknown. The refusal names the other permit, and the benchmark allows none.
-Probably the island's supply is uncertain, and `StepDependencies` would have to order the closes of such an island. That was not tried.
+**Open: full French storms.** With silent stations, holds and bad readings, seed 1 restores 98.85% with one override, and seed 2 [ends at a refusal](bugs/plan-beside-unknown-source.md).
