@@ -54,7 +54,6 @@ permits and holds exist before the trips.
 
 **Open: a blackout at 4,200 stations.** With 3,000 permits, 2,000 holds and 6,000 requests, `AUTO_RECLOSE` took 1,134 steps on average against 971 for `READINGS`, with the same
 number of refusals. `BLACKOUT` did not finish within 170 s. Checks took 61% of its samples, against 15% with single trips. A third of that was
-`RecloseCheck.findViolations`, and a quarter the searches for regions, which pass every breaker that may reclose. Not tried: one lemma on the widest view, that
-the close loads no traveling disconnector, before `RecloseCheck` searches any region.
+`RecloseCheck.findViolations`, and a quarter the searches for regions, which pass every breaker that may reclose. `RecloseCheck` now searches [no large region](contracted-searches.md#auto-reclose-wind-farms-and-the-remaining-long-searches).
 
 The import of the French grid gives 30 s to 12,450 of its 32,963 breakers.

@@ -65,11 +65,8 @@ The worst of `french-like` fell from 830,175 to 806,182. The six other traces, a
 
 ## Still open
 
-- **Five requests stay undecided** (`WorkGateTest.leavesRequestsUndecided`). Each closes a switch, and the longer regions do not exclude a dispatched close
-  at a silent station under `DISCONNECTOR_IN_TRAVEL`. With 8 million steps the prover found neither a proof nor a violating world, so we do not know whether they are safe.
-  A search for the permit's own proof decides none of them, even with 4 million steps.
-- **The timeout of a repeated search has no step limit,** because `Search.hasEnded` stays true. It was left: an attempt after an ended search checks its hints
-  without a limit anyway, so a limit here would add undecided refusals and leave the longest stall as it is. This is from reading, and has no test.
+- **Undecided refusals remain in one benchmark,** with 1,000 permits on 420 stations while the breakers of a blackout may reclose ([next steps](../contracted-searches.md#next-steps)). It has no test: that
+  benchmark needs about 30 s, and no generated trace has such a request. The request of the earlier test is decided now, and is in the work gate as `tenfold-distant-conflict`.
 - **At a work limit, the verdict can still depend on earlier requests** (known bug 30). A cached proof costs one check, so it decides a claim whose search would reach the limit.
   Whether that search would is known only after running it. So equal verdicts need either no cache, or a prover that decides every claim within the limit.
   At a limit of 256 steps, 88 of 1,200 verdicts differ (`EvaluatorPropertyTest.leavesAClaimUndecidedDependingOnEarlierRequests`). At the real limit, no such case is known.
