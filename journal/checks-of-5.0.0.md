@@ -64,5 +64,6 @@ load current into a charging current, which no row of `Exposure` counts. A wider
 | A wrong dispatch: another pending command made a violation count as already present | 851417b8 | A driver | Fixed in dda20b33, with that case as a test |
 | `OpeningHazardCheck` skipped concurrent pairs | 851417b8 | Reading | Restored in 8e3ae2a6 |
 | `GridWideElements` omits a silent reclosing breaker from the recent closings of a permit's retained readings | cfd39514 | A differing verdict, with its limit lowered | Open. No wrong permit was shown. |
-| No leader although all five replicas run: a suspect voter never campaigns, because the member that it has just demoted has a longer log, and the others need the vote of one of them | 9ac2a390 | `RandomFaultsTest` with demotions, seed 8200181; the cause by reading | Open |
+| No leader although all five replicas run: a suspect voter never campaigns, because the member that it has just demoted has a longer log, and the others need the vote of one of them | 9ac2a390 | `RandomFaultsTest` with demotions, seed 8200181; the cause by reading | Fixed in e8e70824 |
+| After a restart, a demoted replica whose snapshot listed it as a learner might vote for a candidate that lacks entries from its time as a voter | 6c724bb2 | Reading | Not reproduced; the rule now excludes it. See [demotion](voter-demotion.md) |
 | No leader after a removed voter restarts with an empty disk: nobody dials its address, so the disk does not count as bad. The fix of [replication-145](bugs/replication-145-removed-voter-with-empty-disk.md) needs that dial. | 9ac2a390 | The same with changes of members, seed 8200041 | Open |

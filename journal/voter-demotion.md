@@ -20,8 +20,10 @@ disks. The restarted replica is [suspect](recovery.md), and only a majority with
    replica could not help in an election after its return.
 5. The removal of one of three voters first makes a demoted member a voter again, even an absent one. **Wrong at first:** it left two voters, and the next lost disk stopped the cluster
    in 8 of 1,000 seeds.
-6. A replica that holds its own demotion, and does not know it to be committed, compares a candidate's log only up to the entry before its newest configuration. It then votes as a removed replica
-   does, which never receives its removal. **Wrong at first:** it compared its whole log, and in one seed blocked every election without being able to lead.
+6. A demoted replica compares a candidate's log with its committed entries, and with all before its newest configuration. It then votes as a removed replica
+   does, which never receives its removal. **Wrong at first:** it compared its whole log, and in one seed blocked every election without being able to lead. The rule applies whatever its committed
+   configuration says. The second reading suspected that a replica whose snapshot lists it as a learner would otherwise compare only that snapshot after a restart. The test of that case passes either way,
+   apparently because MicroRaft's restore commits all but the newest configuration.
 
 **Safety.** For elections, a demotion is a removal, and a promotion that of any learner; see [changes of members](membership-changes.md). Rule 1 only delays commits.
 

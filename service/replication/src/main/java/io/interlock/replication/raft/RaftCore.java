@@ -284,18 +284,18 @@ public final class RaftCore {
 
     /**
      * A learner compares the candidate's log only with its own committed entries. It cannot lead, so a refusal for the
-     * sake of its other entries, whose acknowledgements have never counted, could prevent every election. If its
-     * demotion is not known to be committed, it compares all entries before its newest configuration.
+     * sake of its other entries, whose acknowledgements have never counted, could prevent every election. A demoted
+     * one also compares all entries before its newest configuration: they may have committed on its acknowledgement.
      */
     public LogPosition getMinCandidatePosition() {
         if (isVoter()) {
             return log.getLastPosition();
         }
         long index = getCommitIndex();
-        if (log.getCluster().membership().voters().contains(getSelf())) {
-            index = getMembership().demoted().contains(getSelf())
-                    ? Math.max(index, getMembershipIndex() - 1)
-                    : log.getLastIndex();
+        if (getMembership().demoted().contains(getSelf())) {
+            index = Math.max(index, getMembershipIndex() - 1);
+        } else if (log.getCluster().membership().voters().contains(getSelf())) {
+            index = log.getLastIndex();
         }
         return new LogPosition(log.getTermAt(index), index);
     }

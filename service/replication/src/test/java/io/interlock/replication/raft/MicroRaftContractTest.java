@@ -16,6 +16,7 @@ import io.interlock.replication.peer.ConsensusMessage.RequestVote;
 import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.storage.GroupCommitLog;
 import io.interlock.replication.storage.SimulatedStorage;
+import io.interlock.replication.storage.SnapshotStore;
 import io.interlock.replication.storage.StoredState;
 import java.io.IOException;
 import java.util.List;
@@ -185,6 +186,26 @@ class MicroRaftContractTest {
 
         assertThat(raft.isVoter()).isFalse();
         assertThat(raft.getCommitIndex()).isEqualTo(5);
+    }
+
+    /** The snapshot lists this replica as a learner, but entry 7 may have committed on its sync. */
+    @Test
+    void refusesACandidateThatLacksAnEntryFromBeforeItsDemotionAfterARestart() throws IOException {
+        Membership learning = new Membership(List.of(SECOND, THIRD), List.of(SELF));
+        Membership voting = learning.withVoter(SELF);
+        new SnapshotStore(storage)
+                .saveSnapshot(
+                        new Snapshot(5, 1, raft.getLog().getCluster().applyOperation(learning), new byte[0], null));
+        installSnapshot(learning);
+        List.of(voting, DATA, voting.withDemoted(SELF)).forEach(this::appendAsFollower);
+        restartNode();
+
+        assertThat(raft.isVoter()).isFalse();
+        assertThat(LongStream.of(6, 7)
+                        .mapToObj(lastIndex -> raft.handleVoteRequest(
+                                        THIRD, new RequestVote(VoteKind.VOTE, 2, lastIndex, 1))
+                                .isGranted()))
+                .containsExactly(false, true);
     }
 
     @Test
