@@ -140,6 +140,24 @@ After 2,000 events into its queue of 100, the readings were right.
 | A group for each connection; `perConnection`, C = 0 | 0.1 | 0.7 | 1.9 |
 | One redundancy group; the default | 27.2 | 28.1 | 28.9 |
 
+### Real processes
+
+The fault check ran once with 200 field and network faults and 30 mixed RTUs, on five shared cores (6e587752). **It failed.** The safety rows held.
+
+| Promise | Violations | Cases | Note |
+| --- | --- | --- | --- |
+| `TRIP_RECORDS` | 0 | 21,214 | |
+| `COMMAND_RECORDS` | 0 | 307 | |
+| `OPENING_EXCEPTION` | 3 | 15,239 | [Not traced](bugs/lagging-station-records.md) |
+| `ANSWER_TIME` | 3,023 | 13,289 | The cores were overloaded; not repeated on idle ones |
+| `RECOVERY` | 24 | 200 | Up to 11.5 s, against a bound of 5 s that ignored the RTUs' quarantine |
+
+With 420 IEC 104 stations and 150,000 updates a second, each of two gateways used 0.35 cores, or 0.85 for 1,000 stations. That is one sample on overloaded cores, with 407 stations fresh.
+
+A 4.0.0 gateway's 100 buffered SCADA events were delivered in order after its upgrade. `scripts/upgrade-check gateway-first` passed its audits and restores, but failed on requests answered with 429, on shared cores. The other order was not run.
+
+Notes in [bugs](bugs) from before the switch can name tests that 50b99999 deleted or renamed.
+
 ## Assumptions about IEC 104 that were wrong
 
 | Finding | Fix | Limit of the test |
@@ -155,8 +173,9 @@ After 2,000 events into its queue of 100, the readings were right.
 
 ## Next steps
 
-1. Give the station link the write-ahead log. If it used record streams, `ChangeStream`, `ActiveStreams` and `BatchWindow` could go, and history-2 with them.
+1. Give the station link the write-ahead log. If it used record streams, `ChangeStream`, `ActiveStreams` and `BatchWindow` could go, and history-2 with them. The gateway has about 13,770 lines, against 12,227 in 4.0.0; it was meant to shrink.
 2. Let a handover keep permits. Let a replaced owner read the confirmation of a running command before it closes: after a pause, that command can stay `IN_DOUBT`.
 3. Spread the owners over both gateways. After a rolling restart one gateway owns every station, so its failure makes all of them unknown.
 4. Send a new leader the connection states in parts. With thousands of IEC 104 stations, one message occupies its state thread.
 5. One release after 5.0.0, delete the replicas' `EventLogStore`, `StreamSelector`, `OldGateways`, the unconfirmed events of `StationDiagnoses`, `StreamMerger`, `MovementSequence` and `TakeoverEvidence`.
+6. Trace the refused openings of the fault check. Repeat it, and both orders of `scripts/upgrade-check`, on idle cores. Measure the latencies with only IEC 104 stations.

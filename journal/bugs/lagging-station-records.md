@@ -21,3 +21,9 @@
 `LaggingStationTest` shows one deterministic cause. A breaker trips, the station lags, and an opening of another breaker is dispatched but never confirmed. The trip then
 arrives inside that command's window, and both addresses became suspect. Now a movement is no evidence if the station was stale at the dispatch and has not accepted the command.
 The price: a miswired row at a lagging RTU that confirms nothing raises only `TRIP` and `COMMAND_IN_DOUBT`. Whether the failed runs had this cause is not known.
+
+## After the switch to one owner
+
+Everything above is from the old field path. In [200 faults](../field-path.md#real-processes) on the new one, no opening was doubled in 21,214 checks of `TRIP_RECORDS`.
+But 3 of 15,239 cases of `OPENING_EXCEPTION` failed: openings of S3.132.L1.Q0, at an RTU with `STATION_WIDE_CACHE`, were refused with `ADDRESS_UNVERIFIED`.
+The suspicion had stood since about version 70,329, and the refusals came after version 206,000. What raised it was not traced, so there is no deterministic test.
