@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 /** Checks that nothing crashes, that the service resumes after each fault, and that it does not refuse everything. */
 record AvailabilityCheck(RunHistory run, Report report) {
     static final double MAX_RECOVERY_SECONDS = 5;
-    /** A SCADA that reconnects interrogates its station, which takes this long on the slowest line. */
-    private static final double SLOW_INTERROGATION_SECONDS = 8;
+    /** A SCADA that reconnects interrogates its station, which takes this long on the slowest line. A quarantine is shorter. */
+    private static final double SLOW_RECOVERY_SECONDS = 8;
 
     private static final int PRINTED_GAP_COUNT = 5;
 
@@ -92,7 +92,7 @@ record AvailabilityCheck(RunHistory run, Report report) {
             report.addCase(
                     Promise.RECOVERY,
                     durations.getLast() <= MAX_RECOVERY_SECONDS
-                            && freshSeconds <= MAX_RECOVERY_SECONDS + SLOW_INTERROGATION_SECONDS,
+                            && freshSeconds <= MAX_RECOVERY_SECONDS + SLOW_RECOVERY_SECONDS,
                     () -> "after %s, a permit took %.1f s and fresh readings of all stations %.1f s"
                             .formatted(fault.description(), permitSeconds, freshSeconds));
         }
@@ -103,9 +103,9 @@ record AvailabilityCheck(RunHistory run, Report report) {
         }
     }
 
-    /** Returns when a replica was ready, and all stations were fresh except those that a slow interrogation keeps stale. */
+    /** Returns when a replica was ready, and all stations were fresh except those that a slow interrogation or a quarantine keeps unknown. */
     private double computeOtherFreshSeconds(RecordedObservation.HealedFault fault, int silentStationCount) {
-        Set<String> slowStations = run.field().getSlowInterrogationStations();
+        Set<String> slowStations = run.field().getSlowlyRecoveringStations();
         if (slowStations.isEmpty()) {
             return Double.POSITIVE_INFINITY;
         }
