@@ -150,7 +150,7 @@ The fault check ran once with 200 field and network faults and 30 mixed RTUs, on
 | `COMMAND_RECORDS` | 0 | 307 | |
 | `OPENING_EXCEPTION` | 3 | 15,239 | [Not traced](bugs/lagging-station-records.md) |
 | `ANSWER_TIME` | 3,023 | 13,289 | The cores were overloaded; not repeated on idle ones |
-| `RECOVERY` | 24 | 200 | Up to 11.5 s, against a bound of 5 s that ignored the RTUs' quarantine |
+| `RECOVERY` | 24 | 200 | Up to 11.5 s, against a bound of 5 s that ignored the RTUs' quarantine. With 8 s more for those RTUs, 2 remain, both after `HOLD_DISPATCHES` |
 
 With 420 IEC 104 stations and 150,000 updates a second, each of two gateways used 0.35 cores, or 0.85 for 1,000 stations. That is one sample on overloaded cores, with 407 stations fresh.
 

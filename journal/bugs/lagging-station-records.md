@@ -27,3 +27,4 @@ The price: a miswired row at a lagging RTU that confirms nothing raises only `TR
 Everything above is from the old field path. In [200 faults](../field-path.md#real-processes) on the new one, no opening was doubled in 21,214 checks of `TRIP_RECORDS`.
 But 3 of 15,239 cases of `OPENING_EXCEPTION` failed: openings of S3.132.L1.Q0, at an RTU with `STATION_WIDE_CACHE`, were refused with `ADDRESS_UNVERIFIED`.
 The suspicion had stood since about version 70,329, and the refusals came after version 206,000. What raised it was not traced, so there is no deterministic test.
+The test in the title passed its one run on the new path (5b720b95, five cores).
