@@ -14,16 +14,17 @@ loaded virtual machine. The drivers of the comparisons and mutants are not in th
 | Consensus, log time and request copies | a6d6295d, a4c61763, c10c2cba, 4877ebf7, 74322733, 8b598475, 95731509, 2033d29e, e49b6faa, 6b607b4a, 80a30dbe, 4f527c3a |
 | Recovery and deployment | 0b405486, 0345f319, 40ace9ce, ddd22ef0, 32ba6ef4 |
 | Field path | 568aac68, ca6b0ad3, ffd5d6d0, 3491a810, a971b7bb; the replica's side of b4de341f and c8882e3a |
-| The owner path, on both sides | Its state at 3569b03f; 50b99999, 6e587752 |
-| Kernel: storms | 250ac631, 105dc99f, 1dd40688, cfd39514, 455c2129, 9f384a0d, b0fd4c9e, 9ac2a390 |
-| Grid-following sources, and releases | bebc5d12, 7778c8bb, e2256e1e, ab74f2d1 |
-| Concurrent checks | 851417b8, dda20b33, 10bc1d68, f94b4c8e, b38b1fb0 |
-| Elections and demotion | 5b1b84a7, 09bdd5b5, 6c724bb2, 779e9242, 3f671308, 0f875c95 |
+| The owner path, on both sides | Its state at 3569b03f; 50b99999, 6e587752, 3a00e017, 8a0afec1 |
+| Kernel: storms | 250ac631, 105dc99f, 1dd40688, cfd39514, 455c2129, 9f384a0d, b0fd4c9e, 9ac2a390, 40a52b36, 3dc2375b, 3a97f011, 2afb233a |
+| Grid-following sources, and releases | bebc5d12, 7778c8bb, e2256e1e, ab74f2d1, 716a93ea |
+| Concurrent checks | 851417b8, dda20b33, 10bc1d68, f94b4c8e, b38b1fb0, 5b720b95 |
+| Elections and demotion | 5b1b84a7, 09bdd5b5, 6c724bb2, 779e9242, 3f671308, 0f875c95, e8e70824, ed3d7e95 |
 | The model's chunks, catalogs, and labels by station | 97306a94, 65b18614, 691e47bf, 46381cf4 |
 | Checkers | The changes of the fault harness and of `scripts/upgrade-check` |
 
 Not read: the move of classes in eea27fde; the imports in 6198897a and c5937e5b; DNP3; 4be03c14; most of the SCADA proxy's port and of its event tests in 50b99999;
-and changes of plans, the CLI, the views and the benchmarks. Two changes weakened a check; see the findings. The tests of a gateway's failure now allow a pause of 3 s.
+and changes of plans, the CLI, the views and the benchmarks. Two changes weakened a check; see the findings. The tests of a gateway's failure now allow a pause of 3 s,
+and the fault check allows RTUs with a cache 8 s more to recover. The reading of 851417b8 missed that permits of one network version had no fixed order, which a fault run then showed.
 
 ## Run
 
@@ -35,10 +36,11 @@ and changes of plans, the CLI, the views and the benchmarks. Two changes weakene
 | Random fault simulation, seeds from 7,200,000 | 3c9f1ed9 | 1,166 seeds passed. |
 | The same, seeds from 7,300,000 | aae5c6b6 | 279 seeds passed. |
 | Twelve selected mutants of the new kernel code | 6b5418af | Ten were detected. A PIT run of that code gave no result in 11 minutes. |
-| Random histories on 14,000 small networks with grid-following sources, against the Python implementation, also with the contraction forced | 9ac2a390 | 218,163 commands: no unsafe permit, no missing preemption, 120 needless conflicts. |
-| The same without such sources | 455c2129 | 186,790 commands: the same, with 23 needless conflicts. |
-| Networks of up to about 150 nodes, against a kernel without regions; the oracle decided each difference | 455c2129, 9ac2a390 | 437,000 commands: no unsafe permit. The oracle timed out on two differences. |
+| Random histories on 14,000 small networks with grid-following sources, against the Python implementation, also with the contraction forced | 5b720b95 | 218,163 commands: no unsafe permit, no missing preemption, 120 needless conflicts. |
+| The same without such sources | 5b720b95 | 186,790 commands: the same, with 23 needless conflicts. |
+| Networks of up to about 150 nodes, against a kernel without regions; the oracle decided each difference | 455c2129, 5b720b95 | 437,000 commands, half of them on each commit: no unsafe permit. |
 | Six selected mutants that omit elements of regions or lists | 455c2129 | These comparisons detected all six. |
+| A prover that omits recent closings from its proofs | 5b720b95 | More refusals, and no unsafe permit in 218,163 commands. |
 | Affected sections on a long-lived state, against a fresh one | 65b18614 | 6,000 comparisons, no difference. |
 | Random fault simulation with IEC 104, seeds from 8,100,000 | 50b99999, before its last fixes | 100 seeds of each kind passed. |
 | `RandomFaultsTest`, seeds from 8,200,000 | 9ac2a390 | 998 of 1,000 cases passed. Two ended without a leader; see the findings. None showed two histories. |
@@ -63,7 +65,7 @@ load current into a charging current, which no row of `Exposure` counts. A wider
 | The fence of a shared queue lacked t3; a handover forgot undecodable data; a gap discarded retained readings; a late record could erase a contradiction | The owner path | Reading | Fixed in 50b99999, by reading |
 | A wrong dispatch: another pending command made a violation count as already present | 851417b8 | A driver | Fixed in dda20b33, with that case as a test |
 | `OpeningHazardCheck` skipped concurrent pairs | 851417b8 | Reading | Restored in 8e3ae2a6 |
-| `GridWideElements` omits a silent reclosing breaker from the recent closings of a permit's retained readings | cfd39514 | A differing verdict, with its limit lowered | Open. No wrong permit was shown. |
+| `GridWideElements` omits a silent reclosing breaker from the recent closings of a permit's retained readings | cfd39514 | A differing verdict, with its limit lowered | Fixed in 3a97f011; the verdicts agree. No wrong permit was shown. |
 | No leader although all five replicas run: a suspect voter never campaigns, because the member that it has just demoted has a longer log, and the others need the vote of one of them | 9ac2a390 | `RandomFaultsTest` with demotions, seed 8200181; the cause by reading | Fixed in e8e70824 |
 | After a restart, a demoted replica whose snapshot listed it as a learner might vote for a candidate that lacks entries from its time as a voter | 6c724bb2 | Reading | Not reproduced; the rule now excludes it. See [demotion](voter-demotion.md) |
-| No leader after a removed voter restarts with an empty disk: nobody dials its address, so the disk does not count as bad. The fix of [replication-145](bugs/replication-145-removed-voter-with-empty-disk.md) needs that dial. | 9ac2a390 | The same with changes of members, seed 8200041 | Open |
+| No leader after a removed voter restarts with an empty disk: nobody dials its address, so the disk does not count as bad. The fix of [replication-145](bugs/replication-145-removed-voter-with-empty-disk.md) needs that dial. | 9ac2a390 | The same with changes of members, seed 8200041, and a scripted test | Open |
