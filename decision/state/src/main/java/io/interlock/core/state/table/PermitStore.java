@@ -13,6 +13,7 @@ import io.interlock.core.state.log.PermitRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -110,7 +111,8 @@ final class PermitStore {
             ModelMigration migration,
             Transaction transaction) {
         termStart = current.termStart;
-        IntSet devices = new IntLinkedOpenHashSet(devicesWithVoidedPermits);
+        // Sorted, because permits can share a network version, and the order of their events must not depend on base.
+        IntSet devices = new IntRBTreeSet(devicesWithVoidedPermits);
         current.rowsByDevice.forEachDifference(base == null ? null : base.rowsByDevice, devices::add);
         devicesWithVoidedPermits.clear();
         if (base != null) {
