@@ -13,7 +13,6 @@ import io.interlock.core.state.log.PermitRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,8 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class PermitStore {
     private static final Quota.Limits LIMITS = new Quota.Limits("outstanding permits", 20_000, 32);
     private static final int PERMIT_BYTES = 1_000;
-    private static final Comparator<TrackedPermit> ISSUE_ORDER =
-            Comparator.comparingLong(tracked -> tracked.getPermit().networkVersion());
+
+    /** A total order: concurrent checks share a network version, and all replicas must emit events in the same order. */
+    private static final Comparator<TrackedPermit> ISSUE_ORDER = Comparator.comparing(
+            TrackedPermit::getPermit,
+            Comparator.comparingLong(Permit::networkVersion).thenComparing(Permit::id));
 
     private final VersionedTopology grid;
     private final GridModel model;
@@ -111,8 +113,7 @@ final class PermitStore {
             ModelMigration migration,
             Transaction transaction) {
         termStart = current.termStart;
-        // Sorted, because permits can share a network version, and the order of their events must not depend on base.
-        IntSet devices = new IntRBTreeSet(devicesWithVoidedPermits);
+        IntSet devices = new IntLinkedOpenHashSet(devicesWithVoidedPermits);
         current.rowsByDevice.forEachDifference(base == null ? null : base.rowsByDevice, devices::add);
         devicesWithVoidedPermits.clear();
         if (base != null) {
