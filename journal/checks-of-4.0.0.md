@@ -1,7 +1,7 @@
 # Checks of version 4.0.0
 
 Each ran once, on a 32-core AMD EPYC virtual machine. After 1e517f41, the only change of the product is the undoing of [field-171's fix](bugs/field-171-second-event-waits-at-isolated-gateway.md).
-[Guarantees](../docs/guarantees.md#results) and [performance](../docs/performance.md) have the figures of the fault checks and timings.
+The figures of the fault checks are [below](#fault-checks-and-upgrades).
 
 | Check | Commit | Result |
 | --- | --- | --- |
@@ -20,3 +20,19 @@ Each ran once, on a 32-core AMD EPYC virtual machine. After 1e517f41, the only c
 - **The recorded requests.** Two commanded openings were recorded as uncommanded, which fits false-trip and core-151. A trip and reclose during a loss of the quorum were
   not recorded, apparently after an overflow (known bug 31). The other failed rows followed a restart that the checker had not recorded.
 - **An overloaded run of three faults on 886509e6** failed `SECTION_CHANGE` once, for two changes of 20 ms at a `HIDDEN_TRAVEL` station (probably known bug 6).
+
+## Fault checks and upgrades
+
+No run of 4.0.0 below gave a wrong permit or lost a decision, but **every fault check failed** at least one row. Each is one run with `--restoration`.
+
+| Run | Decisions | **Failed** rows |
+| --- | --- | --- |
+| `1e517f4`, 200 faults, 16 cores of an overloaded machine | 233,710 | `ANSWER_TIME` (592 of 107,403), `RECOVERY` (4 of 200, up to 11.7 s after a kill of all processes), `TRIP_RECORDS` (29 of 47,309) |
+| `5e849a5`, `--seed 91210 --faults 36`, 32 cores that their host delayed | 45,859 | `ANSWER_TIME` (4 of 19,917, up to 316 ms) |
+| `886509e`, the same on 32 idle cores | 44,226 | `ANSWER_TIME` (15 of 18,849, up to 363 ms), `OPENING_EXCEPTION` (an opening was `UNDELIVERABLE`) |
+
+Separate machines were last checked with 3.1.0 (`c9d2e1a`; 4-core replicas, power losses and partitions). That failed `ANSWER_TIME`: 1.8% of the answers were late, and some took up to 608 ms without a fault.
+
+`scripts/upgrade-check` from 3.1.0 to `1e517f4` passed with the gateways first. With the replicas first it **failed**, because 8 replies of about 20,500 had status 429;
+its audits and restores passed. From 2.0.0, whose leader that load saturates, requests [fail too](bugs/known-bug-21-upgrade-from-2.0.0.md). On 8 cores it
+[needs](format-level.md#from-200-to-300) `UPDATE_RATE=15000`. [Earlier runs](fault-harness.md) have their own note.

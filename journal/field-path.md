@@ -156,7 +156,7 @@ With 420 IEC 104 stations and 150,000 updates a second, each of two gateways use
 
 A 4.0.0 gateway's 100 buffered SCADA events were delivered in order after its upgrade. `scripts/upgrade-check gateway-first` passed its audits and restores, but failed on requests answered with 429, on shared cores. The other order was not run.
 
-Notes in [bugs](bugs) from before the switch can name tests that 50b99999 deleted or renamed.
+Notes in [bugs](bugs) from before the switch start with the present status and tests.
 
 ## Assumptions about IEC 104 that were wrong
 

@@ -1,5 +1,7 @@
 # core-104: Overload permitted an opening without an override
 
+**Since 5.0.0,** [concurrent checks](../concurrent-checks.md) replace `HintedSolver` and the last attempt of 40,000 steps. A search that a timeout ends still gives no note.
+
 **Found by** the model-run test of the core. No release has the bug.
 
 **Symptom.** With 40 clients on a feeder of 38,000 breakers, 32 of 371 openings were permitted with a note, although `LOAD_INTERRUPTION` refuses them on an idle cluster.

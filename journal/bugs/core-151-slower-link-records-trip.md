@@ -1,5 +1,7 @@
 # core-151, new-5: A commanded opening was recorded as a trip if its gateway had the slower link
 
+**Removed** by [the owner path](../field-path.md), on which no gateway adopts another's events. The two tests in `MovementCauseSimulationTest` remain; that in `Iec104PendingCommandTest` was deleted. The rest describes the path of 4.0.0.
+
 - **Symptom:** With one link 60 ms slower, every commanded opening was a trip. With equal links 2 of 140 were, and `FaultRunTest` failed
   `COMMAND_RECORDS` on a busy machine.
 - **Cause:** The other gateway's event of the movement reached the commanding gateway through the leader before the RTU's confirmation did.

@@ -1,6 +1,6 @@
 # core-152: Openings are refused while an RTU's event queue keeps overflowing
 
-**Removed** by [the owner path](../field-path.md). The test below now passes.
+**Removed** by [the owner path](../field-path.md). `OpeningDeliveryTest.opensWhileTheEventQueueKeepsOverflowing` now passes. The rest describes the path of 4.0.0.
 
 - **Found by:** The model-run test of the core.
 - **Symptom:** With 400 updates a second and a delay of 0.3 s from the RTU, 15 of 15 openings were refused as `UNDELIVERABLE` on a real cluster.

@@ -1,5 +1,7 @@
 # core-41, core-42: a close and trip were lost in the first minute of an IEC 104 connection
 
+**Since 5.0.0,** this applies only to gateways of 4.0.0 during an upgrade, and so does the expected failure of core-42. On [the owner path](../field-path.md), a takeover or a new connection ends the releases, and an untagged event of a backlog is recorded as `POSSIBLE`. The test in `Iec104BacklogTest` was deleted.
+
 **Found.** By the second model-run test of the core. After a leader change (core-41) or a link outage with a trip (core-42), a close onto the fault and its trip left
 no movement. The release survived, and an order closed again.
 

@@ -1,5 +1,7 @@
 # core-45: After a restore, an IEC 104 permit in doubt could never be released
 
+**Since 5.0.0,** [the replicated state](../scada-proxy.md#the-restore) keeps the window, and `RestoreWindowTest` replaces `Iec104ResentCommandTest`. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the core.
 - **Symptom:** Its switch read `COMMAND_PENDING` for good.
 - **Cause:** The fix of operations-2 began the window anew with each copy that the leader sent.

@@ -1,5 +1,7 @@
 # delivery-1: An opening at a silent station was lost when the station returned
 
+**Since 5.0.0,** a grant closes the owner's connection, so it waits while a permit is DISPATCHED. The test is `GatewayChangeTest.completesAnOpeningThatWasDispatchedAtASilentStation`. The rest describes the path of 4.0.0.
+
 **Found by** one failure of the demo's fifth scene in `DemoAndBenchTest`, and then by a model-run reproduction.
 
 **Symptom.** Proxied IEC 104 stations were silent for 3 s, got an opening, and reported again at once. On a real cluster, 13 of 30 openings

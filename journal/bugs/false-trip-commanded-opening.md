@@ -1,5 +1,8 @@
 # false-trip: A commanded IEC 104 opening is recorded as a trip (open)
 
+**Since 5.0.0,** only the first case below is open, and only if the event lacks the cause 11. Its expected failure is `MovementCauseSimulationTest.recordsAnOpeningByItsCauseIfItsGatewayIsKilledBeforeTheConfirmation`.
+On [the owner path](../field-path.md), the second passes as `attributesAnOpeningAtALaggingStation`. The rest describes the path of 4.0.0.
+
 **Found by** the model-run recorded check, in three cases of two runs with faults, and by the model-run test of the core without a fault (core-151).
 
 **Symptom.** The error is on the safe side: it raises `TRIP`, and plans need a release.

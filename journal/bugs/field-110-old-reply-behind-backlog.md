@@ -1,5 +1,7 @@
 # field-110, field-111: The start barrier took k frames as proof, and waited for them
 
+**Since 5.0.0,** field-111 is fixed: `StartBarrierOpeningTest.openingIsDispatchedWhileTheStartBarrierWaits` passes on [the owner path](../field-path.md). field-110 is open for a station without `mirrorsOriginator`.
+
 **Found by** the model-run test of the fix of [field-101](field-101-repeated-reply-is-fresh.md). field-111 was a regression of that fix.
 
 **Symptom.** An RTU kept its whole send queue across connections. An old reply behind 30 events made the station fresh, and a close onto an earth was

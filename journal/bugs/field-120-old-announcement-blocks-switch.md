@@ -1,5 +1,7 @@
 # field-120: An old announcement kept a switch unknown
 
+**Removed** by [the owner path](../field-path.md), on which gateways announce no events. The test was deleted. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the exchange of events between gateways. That exchange caused it, and no release had it.
 - **Symptom:** After a loss of the quorum, a closed breaker was unknown until operators cleared `REPLY_CONTRADICTS_EVENT`.
 - **Cause:** A gateway kept another one's last announcement until it had a leader, and then reported its events although later ones had replaced them. The announcements ended

@@ -1,5 +1,8 @@
 # field-13: Slow IEC 104 stations turned stale when one gateway failed just after a change (partly open)
 
+**Since 5.0.0,** every takeover on [the owner path](../field-path.md) makes the station unknown until the new owner has polled, and for its quarantine. The first test below became
+`StandbyTakeoverTest.slowStationIsFreshWithinThreeSecondsOfAChange`, which allows that pause. The expected failure remains. The rest describes the path of 4.0.0.
+
 **Found by** the model-run test of the field path.
 
 **Symptom.** With a delay of 0.7 s, readings reached an age of 2.5 s after the followed gateway died.

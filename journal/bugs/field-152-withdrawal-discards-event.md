@@ -1,5 +1,7 @@
 # field-152: A resumed gateway made the other one discard its event
 
+**Removed** by [the owner path](../field-path.md), on which gateways exchange no events. `keepsItsOwnEventIfAnotherGatewayWithdrawsIt` was deleted. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the field. 3.1.0 refused in that case.
 - **Symptom:** Both gateways polled an RTU with stale replies. The standby resumed from a pause of 41 s, 8.5 s after an earth had closed. The earth
   then read OPEN, and a disconnector was dispatched onto it.

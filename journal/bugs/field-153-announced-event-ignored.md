@@ -1,5 +1,8 @@
 # field-153: The event of a gateway without a leader was ignored
 
+**Removed** by [the owner path](../field-path.md), on which gateways announce no events. In `PollingGatewaysTest`, the tests became `contradictionHoldsWhileTheStandbyIsCutOffFromTheReplicas`,
+`eventOfASwitchThatHasMovedBackEndsTheContradiction` and `ignoresTheOldEventOfAResumedGateway`. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the field.
 - **Symptom:** An RTU with a cache of 8 s sent the closing of an earth only to a gateway that was cut off from the replicas. That gateway
   reached the other one, yet the earth read OPEN, and a disconnector was dispatched onto it.

@@ -1,5 +1,7 @@
 # field-154: Trips in an RTU's backlog were lost (partly open)
 
+**Since 5.0.0,** the open case and its expected failure apply only to gateways of 4.0.0 during an upgrade. [The owner path](../field-path.md) merges no streams. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the field path.
 - **Symptom:** Of 2 or 3 trips and recloses that an RTU buffered during a link outage, only one was recorded.
 - **Cause:** A backlog may repeat the movements up to the log time of its connection's snapshot. Events in the same report as the snapshot have that

@@ -1,5 +1,7 @@
 # A resumed standby made a settled switch read in travel
 
+**Removed** by [the owner path](../field-path.md), on which gateways exchange no events. Both tests were deleted; `PollingGatewaysTest.ignoresTheOldEventOfAResumedGateway` has a resumed gateway. The rest describes the path of 4.0.0.
+
 Found by the model-run test of the field. After a pause of 20 s, the standby shared an old INTERMEDIATE event, which the followed gateway
 adopted.
 

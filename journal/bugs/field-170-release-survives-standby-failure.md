@@ -1,5 +1,7 @@
 # field-170: A release survived a reclose and second trip during a standby's failure
 
+**Since 5.0.0,** the open case and its expected failure apply only to gateways of 4.0.0 during an upgrade. [The owner path](../field-path.md) merges no streams. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the field path.
 - **Symptom:** A released breaker reclosed and tripped again. The RTU sent both events only to the standby gateway, which died. The release
   survived, and an order closed the breaker.

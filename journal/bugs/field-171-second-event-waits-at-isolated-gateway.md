@@ -1,6 +1,6 @@
 # field-171: A second event waits behind the first at a gateway without a leader
 
-**Removed** by [the owner path](../field-path.md), on which a standby takes no event of a shared queue: `SharedQueueTest` replaces the tests below.
+**Removed** by [the owner path](../field-path.md), on which a standby takes no event of a shared queue: `SharedQueueTest` replaces the tests below. The rest describes the path of 4.0.0.
 
 - **Found by:** The model-run test of the field.
 - **Symptom:** An RTU with a cache of 8 s sent its events only to a gateway that was cut off from the replicas. An earth closed 3 s after

@@ -1,6 +1,6 @@
 # field-190: A settled switch reads INTERMEDIATE after one gateway's link failed during its travel
 
-**Removed** by [the owner path](../field-path.md). The test below now passes.
+**Removed** by [the owner path](../field-path.md). `PollingGatewaysTest.readsASettledSwitchAfterOneLinkFailedSilently` now passes. The rest describes the path of 4.0.0.
 
 - **Found by:** The model-run test of the fix for field-172, which caused it.
 - **Symptom:** Both gateways polled an RTU without a cache. One link failed silently just after a disconnector's INTERMEDIATE event, and returned

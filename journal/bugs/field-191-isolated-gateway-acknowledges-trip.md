@@ -1,5 +1,7 @@
 # field-191: A gateway without a leader acknowledged a trip that the cluster did not have
 
+**Removed** by [the owner path](../field-path.md), which acknowledges only what is committed or synced: `PollingGatewaysTest.isolatedOwnerRecordsTheEventsThatItAcknowledgesAcrossItsRestart`. field-171 is gone too. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the fix for field-171, which caused it.
 - **Symptom:** An RTU with one event queue sent its events to a standby that was cut off from the replicas. A released breaker reclosed and
   tripped again within 60 ms, and the standby was killed 3 s later. At two of three stations both movements were lost and the release survived.

@@ -1,6 +1,6 @@
 # field-192: A switch stays INTERMEDIATE after a gateway's pause during its travel
 
-**Removed** by [the owner path](../field-path.md). The test below now passes.
+**Removed** by [the owner path](../field-path.md). `PollingGatewaysTest.readsASettledSwitchAfterAGatewayPausedDuringItsTravel` now passes. The rest describes the path of 4.0.0.
 
 - **Found by:** The model-run test of the gateway's fixes.
 - **Symptom:** A gateway with a link delay of 0.3 s was paused for 25 s during a disconnector's travel. After it resumed, the settled switch read INTERMEDIATE

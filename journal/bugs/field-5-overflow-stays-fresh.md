@@ -1,5 +1,7 @@
 # An overflow left a station with a standby link fresh
 
+**Since 5.0.0,** an overflow is a gap on [the owner path](../field-path.md), with a quarantine, and `MonitoredObject` is gone. The rest describes the path of 4.0.0.
+
 Found by the model-run test of the field. With `singleActiveConnection`, earthing was dispatched after the remote station had signaled lost
 events.
 

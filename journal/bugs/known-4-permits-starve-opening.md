@@ -1,5 +1,7 @@
 # known-4: Successive permits starved an opening
 
+**Since 5.0.0,** [concurrent checks](../concurrent-checks.md) replace `RefusalDecider`. The fix is unchanged.
+
 **Found by** the model-run reproduction of the documented limits.
 
 **Symptom.** An operator took a new permit for a bay transfer every 20 s. The coupler's opening was refused throughout the 75 s of the run.

@@ -1,5 +1,7 @@
 # Replicas of 2.0.0 recovered two voters without their witness
 
+**Removed** in 5.0.0, whose replicas reject peers from before 4.0.0. The code and the tests for those peers were deleted in 951a9144.
+
 **Found by** an earlier model-run review.
 
 **How it showed.** By reading: while a cluster grows from two voters to three, one rolled-back disk can lose committed entries.

@@ -1,5 +1,8 @@
 # Known bug 15: A change of gateway left commands IN_DOUBT, and voids issued permits (partly open)
 
+**Since 5.0.0,** a takeover on [the owner path](../field-path.md) still voids the permits, and ends the releases. A replaced owner closes its connection without reading the confirmation
+of a running command, which can then stay IN_DOUBT. The fix below is that of 4.0.0.
+
 **Found by** the project's own fault simulation.
 
 **Symptom.** A command ended IN_DOUBT although the gateway that sent it knew the result. Every takeover voided the station's issued permits.

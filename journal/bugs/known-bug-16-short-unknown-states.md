@@ -22,7 +22,7 @@ A station of 110 points is briefly stale while it switches. That is no regressio
 | TLS | 800, 500 | 2,012 |
 
 From 800 ms the line is saturated. It is still stale, so the schedule was left as it is.
-`Iec104SlowLineTest.staysFreshWithTls` is the expected failure.
+`Iec104SlowLineTest.staysFreshWithTls` was the expected failure, and passes in 5.0.0.
 
 ## Other cases
 

@@ -16,5 +16,7 @@
 **What remains.** We did not keep the times of the 198 failures, so they may belong to the leaders of 2.0.0 or to the new ones. That run had an election 4 s after the upgrade, and 11 decisions
 of 51 to 113 ms after it.
 
+**Since 5.0.0,** a rolling upgrade starts from 4.0.0. Its [one check on the owner path](../field-path.md#real-processes), on shared cores, also failed on status 429. That was not traced, and has no test because it depends on the machine's load.
+
 **No expected-to-fail test.** The known cause is CPU time on the state thread of 2.0.0. No change to this release could make a test of that pass, and
 `scripts/upgrade-check` fails or passes with the load of the machine. `OverloadTest` covers the share of the state thread that this release's leader leaves to requests.

@@ -1,5 +1,8 @@
 # Trips in a backlog, or after a lost event, were not journaled (known bug 31)
 
+**Since 5.0.0,** `MovementRecorder` of [the owner path](../field-path.md) makes this choice, and the case without time tags is still open. Its expected failure is
+`OwnedStreamTest.tripAndRecloseDirectlyAfterLostEventsPassForThem`. The two named tests of `Iec104BacklogTest` were deleted. The rest describes the path of 4.0.0.
+
 Found by the model-run review of the project's records. A trip and reclose between polls had no record for 2 s after a backlog began, or for
 15 s after a lost event.
 

@@ -57,6 +57,7 @@ up to five more with other seeds. A violation in any of them fails the test.
   A stricter verifier would report correct leaders.
 - `EvaluatorPropertyTest` also tolerates needless conflicts (37): 12 refusals and 3 preemptions in 72,000 cases. `findsAConflictThatTheOracleLacks` has one of each, and is expected to fail.
 - The surviving mutants (38) have no expected-to-fail test. By reading, they change no verdict, so no test of behavior can kill them. [Some newer classes](../mutation.md#classes-after-310) had survivors that could; those are now killed.
+  Two [mutants of 5.0.0](../checks-of-5.0.0.md#findings) survive as well. The code is right by reading, and no test for them has been written.
 
 **Cost.** None in the service. The record gains `gatewayChange` lines and the ages of late stations. `FaultRunTest` takes about 75 s longer on four cores.
 

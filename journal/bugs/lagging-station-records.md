@@ -1,4 +1,4 @@
-# lagging-station-records: `FaultRunTest.serviceKeepsItsPromisesUnderFaults` fails (open)
+# lagging-station-records: Surplus openings and suspect addresses in `FaultRunTest.serviceKeepsItsPromisesUnderFaults` (partly open)
 
 - **Symptom:** `TRIP_RECORDS` has a surplus opening, always at S1, which speaks IEC 104 behind the proxy. Some runs fail `OPENING_EXCEPTION`, because an opening is refused with `ADDRESS_UNVERIFIED`.
 - **In the suite,** where it runs beside the system tests, it failed in all four runs that reached it (6813e8ce, 507d4e50, a475953a, 250ac631). Only the last had the machine to itself.

@@ -1,5 +1,7 @@
 # Two voters of different releases elected nobody while a third joined
 
+**Removed** in 5.0.0, whose replicas reject peers from before 4.0.0. The code and the tests for those peers were deleted in 951a9144.
+
 **Found by** a model-run review of the code.
 
 **Symptom.** In the simulation, all three restarted, the voter with the heartbeats of 3.1.0 had the longest log, and no leader was

@@ -1,5 +1,7 @@
 # A replaced host of 3.1.0 kept a replica from its successor
 
+**Removed** in 5.0.0, whose replicas reject peers from before 4.0.0. The code and the tests for those peers were deleted in 951a9144.
+
 **Found by** a model-run review of the code.
 
 **Symptom.** In the simulation, the cluster did not recover from restarts while the old host ran, if either host had the hellos and

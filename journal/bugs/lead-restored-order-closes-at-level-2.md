@@ -1,5 +1,7 @@
 # A restored order reclosed a tripped breaker while the format level stayed at 2
 
+**Since 5.0.0,** a leader raises a format level below 4 before it decides anything, so the tests below were deleted (905ed7fd).
+
 - **Found by:** Reading the limit of operations-101, in a model-run review; then shown by a unit test and on a real cluster.
 - **Symptom:** A backup of 2.0.0 was restored, and one follower still ran 2.0.0. A stored order closed a breaker that had tripped since the backup.
 - **Cause:** The withdrawal of such a restore took effect only at the upgrade, which needs every member to be upgraded and reachable.

@@ -1,5 +1,7 @@
 # A commanded opening was recorded as a trip if the format level rose during its travel
 
+**Since 5.0.0,** a leader raises a format level below 4 before it decides anything, so the tests below were deleted (905ed7fd).
+
 - **Found by:** Reading, in the model-run test of the operators' tools; then shown by a unit test.
 - **Symptom:** A breaker command was acknowledged at level 3, and the breaker opened at level 4. The movement had no user.
 - **Cause:** Level 4 attributes a breaker's movement only to a command whose acknowledgement stored a proof. Level 3 stores none.

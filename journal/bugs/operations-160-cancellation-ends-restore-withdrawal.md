@@ -1,5 +1,7 @@
 # At format level 2, cancelling a restored order ended the withdrawal of the restore
 
+**Since 5.0.0,** a leader raises a format level below 4 before it decides anything, so the tests below were deleted (905ed7fd).
+
 - **Found by:** The model-run test of the [earlier fix](lead-restored-order-closes-at-level-2.md), on a real cluster.
 - **Symptom:** After the restored order was cancelled, a new order energized the line from its other end, or after the upgrade closed the tripped
   breaker itself.

@@ -1,5 +1,7 @@
 # At format level 2, the withdrawal of a restore returned after a release
 
+**Since 5.0.0,** a leader raises a format level below 4 before it decides anything, so the tests below were deleted (905ed7fd).
+
 - **Found by:** The model-run test of the [earlier fix](lead-restored-order-closes-at-level-2.md), on a real cluster.
 - **Symptom:** After a release, a close and a commanded opening, a new order's close got status 409.
 - **Cause:** The leader tested only the release of the current opening, and a movement ends a release.

@@ -1,6 +1,6 @@
 # operations-2: a restore forgot a running IEC 104 command
 
-**Since 5.0.0,** [the replicated state](../scada-proxy.md#the-restore) replaces the fix below, and closes its open cases apart from backups below format level 4: `Iec104RestoreTest`, `RestoreWindowTest`.
+**Since 5.0.0,** [the replicated state](../scada-proxy.md#the-restore) replaces the fix below, and closes its open cases apart from backups below format level 4: `Iec104RestoreTest`, `RestoreWindowTest`. The rest describes the path of 4.0.0.
 
 **Found.** By the model-run test of the operator's tools. After a restore or forced recovery, a disconnector opened beside a
 pending synchronizing close.
@@ -25,6 +25,6 @@ synchronize address for the rest of 622 s. Tags that such a switch could violate
 
 **Test.** `Iec104PendingCommandTest.reportsACommandOfAnEarlierIncarnationForItsOperatingWindow`.
 `Iec104RestoreTest.keepsTheSwitchUnknownForItsOperatingWindowIfTheGatewaysRestartedToo` failed without the second fix, and
-`keepsTheSwitchUnknownIfOnlyAGatewayThatMissedTheCommandRemains` is the expected failure.
+`keepsTheSwitchUnknownIfOnlyAGatewayThatMissedTheCommandRemains` was the expected failure, and now passes. The first of these tests was deleted.
 
 **Rerun.** Both methods held. With both gateways restarted too, the opening was dispatched after a restore without the second fix. With it, both methods held, in one run each.

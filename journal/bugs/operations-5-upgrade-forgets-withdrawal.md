@@ -11,5 +11,5 @@
   Other open switches are not withdrawn, since that would refuse closes all over the grid. They keep all that 2.0.0 promised: no plan closes them, and no bulk release includes them.
   The state cannot show more, and an exact list would need a scan of the whole archive in a term's first entry.
   `restoresAWithdrawalThatALeaderOfFormatLevel2HasAccepted` and `withdrawsAfterARestoreThatALeaderOfFormatLevel2HasLogged` were expected failures.
-- **Test:** `OrderCircuitTest.rejectsAWithdrawalThatTheFormatLevelCannotStore` failed without the fix, and passes with it.
+- **Test:** `OrderCircuitTest.rejectsAWithdrawalThatTheFormatLevelCannotStore` failed without the fix. It was deleted in 5.0.0, whose leader raises a format level below 4 before it decides anything.
 - **Rerun:** The case held on a real cluster, in one run; its control was not rerun.

@@ -1,6 +1,6 @@
 # partial-log: The first part of a large event log replaces the standby's copy
 
-**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), which copies no log between gateways: `EventSurvivalTest.largeBufferSurvivesTheRestartOfEveryProcess`.
+**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), which copies no log between gateways: `EventSurvivalTest.largeBufferSurvivesTheRestartOfEveryProcess`. The rest describes the path of 4.0.0.
 
 - **Found by:** A model-run review, and then shown in the simulation.
 - **Symptom:** Without a quorum, a gateway with over 512 KiB of buffered events reconnects to the RTU, and is killed within the next round trips to the standby. The SCADA got the oldest

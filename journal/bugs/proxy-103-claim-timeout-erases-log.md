@@ -1,5 +1,7 @@
 # proxy-103: A claim that timed out erased the leader's event log
 
+**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), on which the replicated state keeps the events. The test became `EventSurvivalTest.masterWaitsForTheInheritedEventsOnlyWhileThereIsALeader`. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the field's fixes. No release had it.
 - **Symptom:** With an absent SCADA and 60 ms to the leader, a restart of the gateways lost all buffered events at about half of 200 stations.
 - **Cause:** The leader sends 256 KiB for each round trip. A claim that was not granted within 2 s began an empty generation, which replaced the leader's log.

@@ -1,6 +1,6 @@
 # proxy-121: The upgrade steps did not open the port between the gateways
 
-**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), on which the gateway's disk suffices: `EventThroughputTest.busyStationWithoutAMasterIsFreshIfTheGatewaysCannotReachEachOther`.
+**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), on which the gateway's disk suffices: `EventThroughputTest.busyStationWithoutAMasterIsFreshIfTheGatewaysCannotReachEachOther`. The rest describes the path of 4.0.0.
 
 **Found by** the model-run test of the exchange of events.
 

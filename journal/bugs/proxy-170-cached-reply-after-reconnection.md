@@ -9,5 +9,5 @@
   connection has its own. A new connection does not know the events that the previous one acknowledged.
 - **Fix:** None was attempted, for lack of time. The recent events belong to the station's connection, and would have to be shared between SCADA
   connections, while the sent values stay separate.
-- **Test:** `ProxyTransparencyTest.cachedReplyDoesNotRevertAnEventThatPrecedesAReconnection` is the expected failure. It also checks that the SCADA ends
+- **Test:** `ProxyTransparencyTest.cachedReplyDoesNotRevertAnEventThatPrecedesAReconnection` was the expected failure. It also checks that the SCADA ends
   with the right value, and has a control without a reconnection.

@@ -1,5 +1,7 @@
 # proxy-4: Without a quorum, one event throttled the SCADA's data to one window for each t2
 
+**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), which acknowledges from the gateway's disk without a quorum. `EventAcknowledger` is gone. The rest describes the path of 4.0.0.
+
 **Found by** the model-run test of the proxy.
 
 **Symptom.** 60 signals behind a trip took 50 s to arrive.

@@ -1,5 +1,7 @@
 # proxy-70: Event replication made a station stale in a storm
 
+**Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path), which acknowledges from the gateway's disk if the RTU would otherwise wait. `EventThroughputTest` remains, and the classes below are gone. The rest describes the path of 4.0.0.
+
 - **Found by:** The model-run test of the proxy's fixes. No release had it.
 - **Symptom:** With 20 ms between gateway and leader and 357 measurement events a second, polls waited behind the RTU's queued events. The
   station turned stale, and safe closes got `POSITION_UNKNOWN`.

@@ -1,6 +1,7 @@
 # proxy-73: Buffered events were lost although the standby had a copy
 
 **Removed** by [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path): `EventSurvivalTest.keepsTheEventsIfTheWriterRestartsWithTheLeaderAndWithoutTheStandby`.
+The other two tests became `newLeaderHasTheEventsIfTheWriterHasRestarted` and `writerThatRestartsWithTheLeaderGetsItsEvents`. The rest describes the path of 4.0.0.
 
 - **Found by:** The model-run test of the proxy's fixes.
 - **Symptom:** The leader and the active gateway restarted during an RTU's outage. The RTU returned to the restarted gateway, and the absent

@@ -1,5 +1,7 @@
 # replication-110, replication-113: After a restore, an empty old host lowered the recovery quorum
 
+**Since 5.0.0,** `recover --replace-host` [settles replication-113](replication-141-old-host-names-registered-address.md), and its expected failure is gone.
+
 **Found by** the model-run test of the operators' tools.
 
 **How it showed.** replication-110: a host was replaced, and later the cluster was restored. With the empty old host running, one rolled-back

@@ -1,5 +1,7 @@
 # A new disk on 3.1.0 prevented the election beside two upgraded voters
 
+**Removed** in 5.0.0, whose replicas reject peers from before 4.0.0. The code and the tests for those peers were deleted in 951a9144.
+
 **Found by** the model-run test of operations and upgrades.
 
 **How it showed.** r2 ran 3.1.0, and caught up on an empty disk. Before its old disk had left the voters, the leader or all replicas

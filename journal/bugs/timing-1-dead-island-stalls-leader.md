@@ -1,5 +1,7 @@
 # timing-1: A blackout with islands stalled the leader
 
+**Since 5.0.0,** [contracted searches](../contracted-searches.md) replace `EnclosureCache` and its tests, and [concurrent checks](../concurrent-checks.md) replace the hints.
+
 **Found by** the model-run test of answer times.
 
 **Symptom.** With no fault, single decisions held the state thread for up to 305 ms, and up to 241 of 6,528 answers were late:

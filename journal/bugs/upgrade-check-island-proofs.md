@@ -1,5 +1,7 @@
 # Openings after many trips stalled the leader
 
+**Since 5.0.0,** [contracted searches](../contracted-searches.md) replace `EnclosureCache` and its tests, and [concurrent checks](../concurrent-checks.md) replace the hints.
+
 - **Found by:** `scripts/upgrade-check` from 3.1.0 at 65bb495b, gateways first: six replies of status 429, and 173 late answers. Replicas first had 25 late ones.
   The reported answer of 10 s was one of the six, because `bench` counts a failure as the client's timeout.
 - **Symptom:** All 45 decisions of over 50 ms, up to 189 ms, came after the upgrade had ended.
