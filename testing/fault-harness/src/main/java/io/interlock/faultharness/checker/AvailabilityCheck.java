@@ -6,7 +6,9 @@ import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -16,8 +18,11 @@ import java.util.stream.Stream;
 /** Checks that nothing crashes, that the service resumes after each fault, and that it does not refuse everything. */
 record AvailabilityCheck(RunHistory run, Report report) {
     static final double MAX_RECOVERY_SECONDS = 5;
-    /** A SCADA that reconnects interrogates its station, which takes this long on the slowest line. A quarantine is shorter. */
-    private static final double SLOW_RECOVERY_SECONDS = 8;
+    /** A SCADA that reconnects interrogates its station, which takes this long on the slowest line. */
+    private static final double SLOW_INTERROGATION_SECONDS = 8;
+
+    /** The cache's age of 5 s, and 2 s for the next poll and its reply. */
+    private static final double QUARANTINE_SECONDS = 7;
 
     private static final int PRINTED_GAP_COUNT = 5;
 
@@ -87,12 +92,20 @@ record AvailabilityCheck(RunHistory run, Report report) {
                     freshStatuses.stream()
                             .filter(exchange -> exchange.sendNs() > fault.healedNs())
                             .map(RecordedExchange::receiveNs));
-            double otherFreshSeconds = Math.min(freshSeconds, computeOtherFreshSeconds(fault, silentStationCount));
+            Map<String, Double> limitsByStation = computeExtendedLimitsSeconds(fault);
+            double otherFreshSeconds = Math.min(
+                    freshSeconds, computeOtherFreshSeconds(fault, limitsByStation.keySet(), silentStationCount));
+            long overdueCount = limitsByStation.entrySet().stream()
+                    .filter(limit -> Math.min(freshSeconds, computeStationFreshSeconds(fault, limit.getKey()))
+                            > limit.getValue())
+                    .count();
             durations.add(Math.max(permitSeconds, otherFreshSeconds));
             report.addCase(
                     Promise.RECOVERY,
                     durations.getLast() <= MAX_RECOVERY_SECONDS
-                            && freshSeconds <= MAX_RECOVERY_SECONDS + SLOW_RECOVERY_SECONDS,
+                            && overdueCount <= silentStationCount
+                            && freshSeconds
+                                    <= limitsByStation.values().stream().reduce(MAX_RECOVERY_SECONDS, Math::max),
                     () -> "after %s, a permit took %.1f s and fresh readings of all stations %.1f s"
                             .formatted(fault.description(), permitSeconds, freshSeconds));
         }
@@ -103,9 +116,37 @@ record AvailabilityCheck(RunHistory run, Report report) {
         }
     }
 
-    /** Returns when a replica was ready, and all stations were fresh except those that a slow interrogation or a quarantine keeps unknown. */
-    private double computeOtherFreshSeconds(RecordedObservation.HealedFault fault, int silentStationCount) {
-        Set<String> slowStations = run.field().getSlowlyRecoveringStations();
+    /**
+     * Returns the limits above {@link #MAX_RECOVERY_SECONDS}, by station and counted from the healing. A quarantine counts only from
+     * the first poll of a new connection, which must itself arrive within the ordinary limit.
+     */
+    private Map<String, Double> computeExtendedLimitsSeconds(RecordedObservation.HealedFault fault) {
+        Map<String, Double> limitsByStation = new HashMap<>();
+        long deadlineNs = fault.healedNs() + (long) (MAX_RECOVERY_SECONDS * 1e9);
+        for (String station : run.field().getCachingStations()) {
+            run.field().listFirstPollTimesNs(station, fault.startNs(), deadlineNs).stream()
+                    .map(pollNs -> (pollNs - fault.healedNs()) / 1e9 + QUARANTINE_SECONDS)
+                    .filter(limitSeconds -> limitSeconds > MAX_RECOVERY_SECONDS)
+                    .forEach(limitSeconds -> limitsByStation.merge(station, limitSeconds, Math::max));
+        }
+        run.field()
+                .getSlowInterrogationStations()
+                .forEach(station -> limitsByStation.put(station, MAX_RECOVERY_SECONDS + SLOW_INTERROGATION_SECONDS));
+        return limitsByStation;
+    }
+
+    private double computeStationFreshSeconds(RecordedObservation.HealedFault fault, String station) {
+        return computeDelaySeconds(
+                fault,
+                run.clients().listObservations(RecordedObservation.LinkSample.class).stream()
+                        .filter(sample -> sample.sendNs() > fault.healedNs()
+                                && !sample.staleStations().contains(station))
+                        .map(RecordedObservation.LinkSample::receiveNs));
+    }
+
+    /** Returns when a replica was ready, and all stations were fresh except {@code slowStations}. */
+    private double computeOtherFreshSeconds(
+            RecordedObservation.HealedFault fault, Set<String> slowStations, int silentStationCount) {
         if (slowStations.isEmpty()) {
             return Double.POSITIVE_INFINITY;
         }

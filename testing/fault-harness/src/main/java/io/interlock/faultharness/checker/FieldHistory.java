@@ -22,7 +22,6 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The simulator's record: the true and reported value of each point over time, and each movement of a drive. */
 final class FieldHistory {
@@ -65,7 +64,7 @@ final class FieldHistory {
     /** For each station, maps the arrival time of a poll to the time of its reply. */
     private final Map<String, NavigableMap<Long, Long>> replyTimesByStation = new HashMap<>();
 
-    private final Set<String> slowlyRecoveringStations;
+    private final Set<String> slowInterrogationStations;
     private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
     private final Map<String, List<Poll>> firstPollsByStation = new HashMap<>();
@@ -86,10 +85,7 @@ final class FieldHistory {
         slowLinkStations = readStations(directory, Set.of("SLOW_LINK"));
         singleFrameStations.addAll(readStations(directory, Set.of("OPERATE_ON_SELECT")));
         singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
-        slowlyRecoveringStations = Stream.of(
-                        Set.of("SLOW_LINK", "UNLISTED_POINTS"), Set.of("STATION_WIDE_CACHE"), Set.of("LAGGING_IMAGE"))
-                .flatMap(behaviors -> readStations(directory, behaviors).stream())
-                .collect(Collectors.toSet());
+        slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
         grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
         grid.listPoints().forEach(point -> tripTimesByPoint.add(new TreeSet<>()));
         RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
@@ -373,9 +369,14 @@ final class FieldHistory {
         return hiddenAcceptanceStations.contains(station);
     }
 
-    /** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale, or whose cache needs a quarantine of 5 s. */
-    Set<String> getSlowlyRecoveringStations() {
-        return slowlyRecoveringStations;
+    /** Returns the stations whose replies can be 5 s old, so that each new connection starts with a quarantine. */
+    Set<String> getCachingStations() {
+        return cachingStations;
+    }
+
+    /** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */
+    Set<String> getSlowInterrogationStations() {
+        return slowInterrogationStations;
     }
 
     private boolean matchesAllSamples(Grid.Point point, long startNs, long endNs, Predicate<Sample> condition) {
