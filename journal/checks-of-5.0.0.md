@@ -20,11 +20,14 @@ loaded virtual machine. The drivers of the comparisons and mutants are not in th
 | Concurrent checks | 851417b8, dda20b33, 10bc1d68, f94b4c8e, b38b1fb0, 5b720b95 |
 | Elections and demotion | 5b1b84a7, 09bdd5b5, 6c724bb2, 779e9242, 3f671308, 0f875c95, e8e70824, ed3d7e95 |
 | The model's chunks, catalogs, and labels by station | 97306a94, 65b18614, 691e47bf, 46381cf4 |
-| Checkers | The changes of the fault harness and of `scripts/upgrade-check` |
+| Checkers | The changes of the fault harness and of `scripts/upgrade-check`; 85f630a5 |
+| The SCADA proxy: admission, switch commands and event buffers; the changes of `EventSurvivalTest` and `EventThroughputTest` | 50b99999 |
+| The marking of grid-following sources, and the cache of compiled models | c5937e5b (its import), 4be03c14 |
+| Sorts, hash containers and version comparisons in the state and the decider, found by a text search | 6bae6e09 |
 
-Not read: the move of classes in eea27fde; the imports in 6198897a and c5937e5b; DNP3; 4be03c14; most of the SCADA proxy's port and of its event tests in 50b99999;
+Not read: the move of classes in eea27fde; the import in 6198897a; DNP3; the SCADA proxy's routing of interrogations and its corrections from polls;
 and changes of plans, the CLI, the views and the benchmarks. Two changes weakened a check; see the findings. The tests of a gateway's failure now allow a pause of 3 s,
-and the fault check allows RTUs with a cache 8 s more to recover. The reading of 851417b8 missed that permits of one network version had no fixed order, which a fault run then showed.
+and the fault check allows for the quarantine of an RTU with a cache. The reading of 851417b8 missed that permits of one network version had no fixed order, which a fault run then showed.
 
 ## Run
 
@@ -44,6 +47,8 @@ and the fault check allows RTUs with a cache 8 s more to recover. The reading of
 | Affected sections on a long-lived state, against a fresh one | 65b18614 | 6,000 comparisons, no difference. |
 | Random fault simulation with IEC 104, seeds from 8,100,000 | 50b99999, before its last fixes | 100 seeds of each kind passed. |
 | `RandomFaultsTest`, seeds from 8,200,000 | 9ac2a390 | 998 of 1,000 cases passed. Two ended without a leader; see the findings. None showed two histories. |
+| The record of the 200-fault run with mixed RTUs, checked again with the narrowed `RECOVERY` | 6e587752 | The same 2 violations as with 8 s more after every fault. |
+| `EarlyTakeoverSimulationTest`: the owner fails during a new leader's wait for gateways, with a cache of 1 s | 6bae6e09 | 12 cases, fresh after at most 2,919 ms. |
 
 In both extra permits, a disconnector opens while a distant one has a dispatched opening. The prover showed that the command can only change that one's
 load current into a charging current, which no row of `Exposure` counts. A wider region still refuses it, so such a verdict depends on the search limits.
@@ -69,3 +74,8 @@ load current into a charging current, which no row of `Exposure` counts. A wider
 | No leader although all five replicas run: a suspect voter never campaigns, because the member that it has just demoted has a longer log, and the others need the vote of one of them | 9ac2a390 | `RandomFaultsTest` with demotions, seed 8200181; the cause by reading | Fixed in e8e70824 |
 | After a restart, a demoted replica whose snapshot listed it as a learner might vote for a candidate that lacks entries from its time as a voter | 6c724bb2 | Reading | Not reproduced; the rule now excludes it. See [demotion](voter-demotion.md) |
 | No leader after a removed voter restarts with an empty disk: nobody dials its address, so the disk does not count as bad. The fix of [replication-145](bugs/replication-145-removed-voter-with-empty-disk.md) needs that dial. | 9ac2a390 | The same with changes of members, seed 8200041, and a scripted test | Open |
+| `RECOVERY` gave an RTU with a cache 13 s after every fault, even if it kept its connection | 85f630a5 | `QuarantineRecoveryTest`: 8 of 18 cases failed | Fixed: 7 s from the first poll of a new connection, which is due within the ordinary 5 s. A quarantine without a new connection (an overflow, an adoption) gets no allowance. |
+| After `HOLD_DISPATCHES`, stations without a cache turned fresh and stale again, for up to 10.9 s. No quarantine explains these 2 violations. | 6e587752 | The link samples of the 200-fault record | Open; not traced. The cores were overloaded. |
+| The takeover test kills the owner 1.5 s later. Without that delay, one case takes 519 ms against its bound of 500 ms, and nothing tested a failure that early. | 8a0afec1 | Simulation | The bounds are unchanged, and `EarlyTakeoverSimulationTest` holds the early failure to the promised 3 s. |
+| Weaker than 4.0.0 beyond the pause: a cache that is older than its profile is believed if only a dead gateway has the event. `loggedEventDoesNotConfirmACacheAfterALaterOneWithoutAQuorum` now expects that failure, and `doesNotBelieveACacheAfterAnEventThatOnlyADiskHas` omits a frozen cache with another successor. | 50b99999 | Reading | Open, as known bug 3 |
+| Weaker than 4.0.0 by design: after a start without a leader, or from an isolated gateway's last round trip, acknowledged events reach the journal and an alarm instead of the SCADA | 50b99999 | Reading | The tests still account for every event, once the failed gateway returns with its disk. |
