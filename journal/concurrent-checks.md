@@ -91,4 +91,4 @@ One run on a starved machine showed what feeds an overload. None of these change
 4. **Each context contracts the stations of all pending commands again for each check,** and a verifier moves between two versions for each decision. Logging only the net change of a move would save both.
 5. **The state thread still checks holds and portable earths** (0.8 and about 5 ms), on a borrowed context. A hold's baseline, the circuit of an order's close and the search for trips upstream of an order also run there, without a limit.
 6. A request whose client has closed its connection is still decided, until its deadline.
-7. The mixed case has not run on separate machines, and the large `reclosing`, `hot` and `all` and the standard size not at all with this design.
+7. The large `hot` case has not run with this design. [Later runs](time-breakdown.md#after-the-concurrent-checks) have the others.

@@ -180,3 +180,23 @@ or a verification mismatch.
 3. Does three times the large size answer routine load in time, and survive a model update?
 
 The smallest cluster for that has eight hosts of 8 cores: three replicas, two gateways, two for the field, and one for the load.
+
+Each row is one run of 5b720b95, at 600 commands a second on one generated grid (seed 9207) without wind farms or auto-reclose. A failed request counts as 10 s. The limit was 8.6 to 9.9 ms:
+6.1 to 7.3 for the client's round trip, 1.7 between replicas, and a sync of 0.8. No run had a verification mismatch, or an accident other than one by a trip after its dispatch.
+
+| Case | Holds | p50; p99; maximum | Failed; undecided | Leader: cores; state thread computing, waiting for a core, % |
+| --- | --- | --- | --- | --- |
+| Restoration, 25 s | 5,000 | 18; 53; 230 | 0; 0 of 24,606 | 4.0; 28, 14 |
+| With five leader faults in 75 s | 500 | 32; failed | **2,033** (2.8%); 22 of 73,219 | 4.9; 22, 26 |
+| The same on 4.0.0 | 500 | 186; failed | 19,569 (31%); 58 of 62,319 | |
+| With four bursts, a model update and 300 consoles, 40 s | 500 | 91; failed | **6,114** (16%); 12 of 38,990, and 84% of the bursts' commands | 6.5; 27, **42** |
+
+1. **Without a fault, single checks are the tail.** In all eight peaks, `searching` took 91 to 183 ms. With everything at once, the leader's host runs out of cores: workers used 2.1, the compiler 0.7, background work 0.6 and queries 0.4.
+   The proposal took 16 s, and event streams failed 396 times.
+2. **A failed leader still costs seconds.** A probe's slowest answers were 2,977 and 1,941 ms after the pauses, 1,392 and 1,311 with a slow leader, and 1,764 after the kill. Each fault caused one election.
+   The slowest requests spent that time in earlier attempts and in the successor's queue, and 11% of the probe's requests outside the 6 s after a fault failed too. A first run, whose faults fell into the
+   benchmark's set-up by mistake, shows the takeover without the commands: 43 to 54 ms for the pauses and slow leaders, and 116 and 188 for the kills. **So the load after the election is the cost.** Replicas averaged 4.2 of their 8 cores,
+   so a backlog drains slowly; a resumed or restarted replica also competes for the leader. Neither was traced. The two versions ran once each, not alternately.
+3. **Not answered.** At 12,600 stations only 1,850 were fresh, links were reset, and the benchmark did not finish in 200 s. Both field hosts were saturated, and the replicas were busy too. It needs more hosts for the field and the gateways.
+
+The restoration's set-up took about 160 s, most of it in `Restoration.setPositions`. Start faults when `interlock_permits_outstanding` rises, not when the benchmark prints that it runs.

@@ -129,3 +129,52 @@ machine with 32 cores. A failed request counts as 10 s.
 **This is a regression: two of three runs failed 2.5 and 2.9% of their requests,** and 4.0.0 failed none in the two runs that finished. The host delayed the cores in its first run.
 The single run of 50c72082 above did not show it. The breakdowns of these runs were not kept. Needless changes of the leader are the first suspect: the suspicion timeout is now below this size's
 collector pauses, its longest decisions (38 to 54 ms) exceed the stall timeout of 35 ms, and a paused leader fails 13% of the requests around it.
+
+## After the concurrent checks
+
+[Concurrent checks](concurrent-checks.md) have their own comparison, and [separate machines](separate-machines.md#after-the-concurrent-checks) the totals of the first three columns below.
+Each column is one run at the large size. The last is fede2e00 on one idle machine, with `scripts/hard-traffic large restoration --seed 9411`; its grid has wind farms and auto-reclose, and the others' has neither.
+
+| p50 / p99 / maximum of the answered | Separate: restoration | Separate: five leader faults | Separate: bursts, update, consoles | One machine: restoration |
+| --- | --- | --- | --- | --- |
+| Limit | 9.9 | 8.6 | 8.9 | 1.9 |
+| Whole request | 18 / 53 / 230 | 31 / 803 / 4,039 | 64 / 1,277 / 4,624 | 7.4 / 442 / 1,830 |
+| p90 | 31 | 157 | 610 | 49 |
+| Failed, % | 0 | 2.8 | 16 | 1.8 |
+| client, with earlier attempts | 8.4 / 31 / 80 | 6.9 / **411** / 3,815 | 15 / **1,027** / 4,223 | 1.1 / 44 / 1,494 |
+| queued | 0.5 / 6.2 / 42 | 3.2 / **349** / 1,770 | 8.7 / **491** / 1,078 | 0.5 / **234** / 1,166 |
+| worker_queued | 0.1 / 6.6 / 40 | 0.9 / 57 / 629 | 2.2 / 84 / 438 | 0.1 / 58 / 403 |
+| searching | 0.8 / 20 / **183** | 0.9 / 50 / 877 | 0.9 / 69 / 1,159 | 0.8 / 56 / 327 |
+| replicating | 3.8 / 11 / 24 | 5.2 / 28 / 325 | 5.9 / 42 / 149 | 1.3 / 12 / 54 |
+| State thread: computing, system calls, waiting for a core, % | 28, 8, 14 | 22, 3, 26 | 27, 3, 42 | 30, 7, 18 |
+| Leader: on disk; paused by the collector, % | 60; 2.1 | 45; 6.3 | 36; 7.1 | 38; 5.0 |
+| Cores of the leader's workers; of all replicas | 1.6; 9.9 | 2.3; 12.7 | 2.1; 18.0 | 3.3; 15.5 |
+| Elections | 0 | 5 | 0 | **3, without a fault** |
+| The slowest 1% | client 47%, searching 42% | 61% in an election | client 93% | 38% in an election, in the first 3 s |
+
+**The state thread is no longer the limit; the cores are.** The median without a fault is 1.8 times the limit on separate machines. What stands in the way:
+
+1. **The mean cost of a check.** It doubled the workers' cores on the grid with wind farms, if the hosts are comparable, and each follower verifies every decision again.
+   A replica with 8 cores has no reserve for a backlog, a burst or a model proposal. Half of 3.1.0's CPU time is out of reach until that falls.
+2. **A takeover under load costs 1.3 to 3 s,** although the election takes about 50 ms. The successor's queue was not profiled.
+3. **Elections without a fault,** in the last column. The three alternating runs of the concurrent checks had none; they preceded the wind farms and the [handover of a starved leader](slow-leader.md). The cause was not traced,
+   and that handover is the first suspect.
+4. **Single checks of 100 to 330 ms** miss the target even when nothing else does.
+
+3569b03f and fede2e00 then alternated three times on an idle machine with 32 cores, with seed 9411 and a warm-up of 12 s. Only the later one has wind farms in its restoration.
+
+| | 3569b03f | fede2e00 |
+| --- | --- | --- |
+| Large reclosing, 12 s: failed requests of operators, % | 81; 79; 76 | 0.1; 3.7; **14** |
+| Its p50 | failed | 26; 92; 202 |
+| State thread: computing; waiting for a core, % | 91 to 93; 0 to 1 | 30 to 34; **37 to 43** |
+| Cores of all replicas | 7 to 9 | 19 to 20 |
+| Standard size with a paused, a slow and a killed leader: slowest answer | 23; 51; 35 | 26; 43; 53 |
+| Its p50; p99; limit | 4.0 to 4.4; 13 to 15; 1.3 to 1.6 | 3.9 to 4.4; 15 to 17; 1.1 to 1.7 |
+
+The host withheld 58 and 31 CPU seconds in the first and the last run. At the standard size, this comparison shows no gain.
+
+## An hour on separate machines (025cefe, before 4.0.0)
+
+The large restoration with 5,000 holds, seed 9301, had a p50 of 11 and a p99 of 108, and 0.34% of its requests failed. Outside a model activation and two leader kills, the p99 was 77 and 0.03% failed.
+Requests failed for 2 s at the activation, and for up to 7 s after one kill. [Eight accidents](tenfold-restoration.md#accidents) followed a trip or reclosure after the dispatch; one also involved a permitted opening, and failed the run.

@@ -20,3 +20,6 @@ of 51 to 113 ms after it.
 
 **No expected-to-fail test.** The known cause is CPU time on the state thread of 2.0.0. No change to this release could make a test of that pass, and
 `scripts/upgrade-check` fails or passes with the load of the machine. `OverloadTest` covers the share of the state thread that this release's leader leaves to requests.
+
+**From 4.0.0 to fede2e00,** with the replicas first, on cores that five other clusters shared in turn: 194 of 18,172 commands and dispatches, and 377 of 10,649 empty entries, failed with 429. The cause was not traced.
+Below format level 5 a new leader checks every command on its state thread, which is one suspect. A timeout of 420 s stopped the script after the audit of r1, which passed.
