@@ -18,6 +18,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (framing.isRawStream()) {
+            byte[] chunk = new byte[Math.min(input.readableBytes(), framing.maxPayloadBytes())];
+            input.readBytes(chunk);
+            output.add(chunk);
+            return;
+        }
         int headerBytes = lengthOffset + framing.lengthFieldBytes();
         if (input.readableBytes() < headerBytes) {
             return;

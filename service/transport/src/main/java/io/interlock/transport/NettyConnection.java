@@ -88,7 +88,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         if (framing.lengthFieldBytes() == 1) {
             frame.writeByte(payload.length);
-        } else {
+        } else if (!framing.isRawStream()) {
             frame.writeInt(payload.length);
         }
         return frame.writeBytes(payload);

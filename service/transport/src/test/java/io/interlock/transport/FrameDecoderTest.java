@@ -30,6 +30,18 @@ class FrameDecoderTest {
         assertThat(channel.inboundMessages()).containsExactlyElementsOf(payloads);
     }
 
+    @Property(seed = "3")
+    void passesRawStreamInBoundedChunks(@ForAll @Size(min = 1, max = 500) byte[] bytes) {
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(Framing.ofRawStream(64)));
+        channel.writeInbound(Unpooled.wrappedBuffer(bytes));
+        ByteBuf received = Unpooled.buffer();
+        for (Object chunk : channel.inboundMessages()) {
+            assertThat((byte[]) chunk).hasSizeBetween(1, 64);
+            received.writeBytes((byte[]) chunk);
+        }
+        assertThat(received).isEqualTo(Unpooled.wrappedBuffer(bytes));
+    }
+
     @Property(seed = "2")
     void rejectsArbitraryBytesWithInvalidHeader(@ForAll @Size(min = 2) byte[] bytes) {
         Assume.that(bytes[0] != 0x68 || Byte.toUnsignedInt(bytes[1]) > 100);
