@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -265,6 +266,10 @@ public final class GridModel {
     /** Returns whether {@code node} has a source that always counts as live. */
     public boolean hasFormingSource(int node) {
         return formingSourceNodes.get(node);
+    }
+
+    public IntStream streamFormingSourceNodes() {
+        return formingSourceNodes.stream();
     }
 
     /** Returns whether {@code node} has a source that may run or not, and that supplies no load by itself. */

@@ -149,9 +149,7 @@ public final class NodeGraph {
     }
 
     public IntStream getSourceNodes() {
-        return model.getDefinition().sources().stream()
-                .mapToInt(source -> model.getNodes().requireIndex(source.node()))
-                .filter(this::hasSource);
+        return model.streamFormingSourceNodes();
     }
 
     /** Returns whether {@code node} has a grid-forming source. No other supplies a load. */

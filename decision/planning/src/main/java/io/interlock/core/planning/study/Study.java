@@ -17,7 +17,9 @@ import io.interlock.core.state.order.CircuitSearch;
 import io.interlock.core.state.order.OrderRules;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,11 @@ public final class Study {
     private final VoltageFollower voltages;
     private final CircuitSearch circuits;
     private final BitSet movedDevices = new BitSet();
+
+    /** The alternatives of a plan, and its minimization, reach the same readings many times. */
+    private final Map<Check, List<Reason>> reasonsByCheck = new HashMap<>();
+
+    private record Check(long readingsHash, Command command) {}
 
     public Study(InterlockState state) {
         this(state, state.getTopology().copy());
@@ -63,7 +70,9 @@ public final class Study {
 
     /** Returns the reasons that refuse {@code command}. */
     public List<Reason> checkCommand(Command command) {
-        return checker.checkCommand(command).reasons();
+        return reasonsByCheck.computeIfAbsent(
+                new Check(undoLog.getReadingsHash(), command),
+                check -> checker.checkCommand(command).reasons());
     }
 
     /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. */
@@ -102,6 +111,7 @@ public final class Study {
 
     /** Removes {@code permit}, and moves its device even if that is in travel. This cannot be rolled back. */
     public void assumeExecution(Permit permit) {
+        reasonsByCheck.clear();
         Command command = resolveCommand(permit.device(), permit.action(), permit.synchronize());
         topology.removeOutstanding(command.device(), permit.id());
         if (topology.getReading(command.device()) == Reading.INTERMEDIATE) {
@@ -115,6 +125,7 @@ public final class Study {
      * which can last for hours. This cannot be rolled back.
      */
     public void replacePermitsByUnknownPositions() {
+        reasonsByCheck.clear();
         for (int device : topology.listOutstandingDevices()) {
             topology.getOutstanding(device).stream()
                     .map(OutstandingCommand::permitId)
