@@ -10,6 +10,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Capacity: handing over checked proofs](capacity.md)
 - [Checks of version 4.0.0](checks-of-4.0.0.md)
 - [Checks of version 5.0.0](checks-of-5.0.0.md)
+- [The independent check of 5.0.0](independent-check.md)
 - [Client failover](client-failover.md)
 - [Where a cluster's time goes](cluster-capacity.md)
 - [Concurrent checks](concurrent-checks.md)
