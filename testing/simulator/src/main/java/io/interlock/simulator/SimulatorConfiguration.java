@@ -1,7 +1,7 @@
 package io.interlock.simulator;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.simulator.station.GatewayAddress;
 import io.interlock.transport.Addresses;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.interlock.deployment;
 
-import io.interlock.simulator.iec104.BehaviorSelection;
+import io.interlock.simulator.rtu.BehaviorSelection;
 import io.interlock.transport.PortAllocator;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -13,7 +13,7 @@ import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;

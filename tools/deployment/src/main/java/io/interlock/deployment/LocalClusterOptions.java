@@ -1,7 +1,7 @@
 package io.interlock.deployment;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.simulator.iec104.BehaviorSelection;
+import io.interlock.simulator.rtu.BehaviorSelection;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -14,6 +14,8 @@ public final class FunctionCode {
     public static final int ENABLE_UNSOLICITED = 20;
     public static final int DISABLE_UNSOLICITED = 21;
     public static final int ASSIGN_CLASS = 22;
+    public static final int DELAY_MEASUREMENT = 23;
+    public static final int RECORD_CURRENT_TIME = 24;
     public static final int AUTHENTICATION_REQUEST = 32;
     public static final int AUTHENTICATION_REQUEST_NO_RESPONSE = 33;
     public static final int RESPONSE = 129;

@@ -28,7 +28,7 @@ public record ObjectQualifier(int code) {
                         && getPrefixCode() <= MAX_INDEX_PREFIX_CODE;
     }
 
-    boolean hasStartAndStop() {
+    public boolean hasStartAndStop() {
         return getRangeCode() <= MAX_START_STOP_CODE;
     }
 
@@ -41,7 +41,7 @@ public record ObjectQualifier(int code) {
     }
 
     /** Returns the size of the count, or that of the start and of the stop index. */
-    int getRangeFieldBytes() {
+    public int getRangeFieldBytes() {
         if (hasStartAndStop()) {
             return 1 << getRangeCode();
         }
@@ -51,7 +51,7 @@ public record ObjectQualifier(int code) {
         return getRangeCode() == ALL_POINTS.code ? 0 : 1 << (getRangeCode() - MIN_COUNT_CODE);
     }
 
-    int getPrefixBytes() {
+    public int getPrefixBytes() {
         return getPrefixCode() == 0 ? 0 : 1 << ((getPrefixCode() - 1) % MAX_INDEX_PREFIX_CODE);
     }
 

@@ -1,10 +1,12 @@
 package io.interlock.dnp3.application;
 
 import java.util.Map;
+import java.util.Set;
 
 /** The type of an object: a group, which says what it means, and one of the group's encodings. */
 public record ObjectVariation(int group, int variation) {
     public static final int TIME_GROUP = 50;
+    public static final int COMMON_TIME_GROUP = 51;
     public static final int CLASS_GROUP = 60;
     public static final int AUTHENTICATION_GROUP = 120;
 
@@ -13,11 +15,11 @@ public record ObjectVariation(int group, int variation) {
     public static final ObjectVariation INTERNAL_INDICATIONS = new ObjectVariation(80, 1);
 
     static final int ATTRIBUTE_GROUP = 0;
-    static final int COMMON_TIME_GROUP = 51;
     static final int UNKNOWN_SIZE = 0;
 
     private static final int MIN_STRING_GROUP = 110;
     private static final int MAX_STRING_GROUP = 113;
+    private static final Set<Integer> EVENT_GROUPS = Set.of(2, 4, 11, 13, 22, 23, 32, 33, 42, 43, 111, 113);
     private static final int[] ANALOG_EVENT_BITS = {40, 24, 88, 72, 40, 72, 88, 120};
     private static final int[] COUNTER_EVENT_BITS = {40, 24, 40, 24, 88, 72, 88, 72};
 
@@ -58,6 +60,15 @@ public record ObjectVariation(int group, int variation) {
     /** Returns the variation that requests the static values (class 0) or the events (1 to 3) of a class. */
     public static ObjectVariation ofClass(int classNumber) {
         return new ObjectVariation(CLASS_GROUP, classNumber + 1);
+    }
+
+    public boolean isEvent() {
+        return EVENT_GROUPS.contains(group);
+    }
+
+    /** Returns true if the event's time is relative to the preceding object of {@link #COMMON_TIME_GROUP}. */
+    public boolean hasRelativeTime() {
+        return (group == 2 || group == 4) && variation == 3;
     }
 
     /** Returns the size of one object, or {@link #UNKNOWN_SIZE}. Objects of fewer than eight bits are packed. */

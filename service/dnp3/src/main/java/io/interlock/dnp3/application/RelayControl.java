@@ -24,6 +24,17 @@ public record RelayControl(long index, int controlCode, int count, long onTimeMs
     public static final int TRIP = 0x80;
 
     public static final int SUCCESS = 0;
+    public static final int TIMEOUT = 1;
+    public static final int NO_SELECT = 2;
+    public static final int FORMAT_ERROR = 3;
+    public static final int NOT_SUPPORTED = 4;
+    public static final int ALREADY_ACTIVE = 5;
+    public static final int TOO_MANY_OPS = 8;
+    public static final int NOT_AUTHORIZED = 9;
+    public static final int AUTOMATION_INHIBIT = 10;
+    public static final int ALREADY_COMPLETE = 14;
+    public static final int BLOCKED = 15;
+    public static final int DOWNSTREAM_FAIL = 18;
 
     private static final int TIME_BYTES = 4;
     private static final int MAX_SHORT_INDEX = 0xFF;

@@ -23,7 +23,7 @@ import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.Json;
-import io.interlock.simulator.iec104.BehaviorSelection;
+import io.interlock.simulator.rtu.BehaviorSelection;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;
 import java.io.IOException;

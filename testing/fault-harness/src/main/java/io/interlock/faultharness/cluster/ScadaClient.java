@@ -8,7 +8,7 @@ import io.interlock.faultharness.recording.ScadaCommand;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.simulator.SimulatorConfiguration;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.simulator.scada.ScadaMaster;
 import io.interlock.simulator.scada.ScadaSystem;
 import io.interlock.transport.NettyNetwork;

@@ -9,6 +9,8 @@ import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import io.interlock.simulator.recording.FieldEvent;
+import io.interlock.simulator.rtu.OutstationBehavior;
+import io.interlock.simulator.rtu.SimulatedRtu;
 import io.interlock.simulator.station.Station;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -30,16 +32,15 @@ final class CommandResponder {
     private static final int IGNORED_SELECT_PERIOD = 4;
     private static final int SHORT_PULSE = 1;
 
+    private final SimulatedRtu<byte[]> rtu;
     private final Station station;
     private final Set<OutstationBehavior> behaviors;
     private final InstantSource wallClock;
     private final Map<List<Integer>, PointAddress> pointsByCommandAddress = new HashMap<>();
     private final SequencedMap<String, Operation> operationsById = new LinkedHashMap<>();
-    private final Map<String, String> operatingDevicesById = new HashMap<>();
     private @Nullable Selection selection;
     private long selectionExpiryMs;
     private long selectCount;
-    private long executeCount;
     private boolean isClockSet;
 
     private record Selection(MasterConnection connection, PointAddress point, int address, int state) {
@@ -51,8 +52,12 @@ final class CommandResponder {
     private record Operation(MasterConnection connection, Asdu request) {}
 
     CommandResponder(
-            Station station, StationAddresses addresses, Set<OutstationBehavior> behaviors, InstantSource wallClock) {
-        this.station = station;
+            SimulatedRtu<byte[]> rtu,
+            StationAddresses addresses,
+            Set<OutstationBehavior> behaviors,
+            InstantSource wallClock) {
+        this.rtu = rtu;
+        station = rtu.getStation();
         this.behaviors = behaviors;
         this.wallClock = wallClock;
         isClockSet = !behaviors.contains(OutstationBehavior.UNSET_CLOCK);
@@ -104,16 +109,7 @@ final class CommandResponder {
         }
     }
 
-    boolean isOperating(String device) {
-        return operatingDevicesById.containsValue(device);
-    }
-
-    void endOperation(String operationId, boolean hasMoved) {
-        operatingDevicesById.remove(operationId);
-        terminateOperation(operationId, hasMoved);
-    }
-
-    private void terminateOperation(String operationId, boolean hasMoved) {
+    void terminateOperation(String operationId, boolean hasMoved) {
         Operation operation = operationsById.remove(operationId);
         if (operation != null) {
             operation.connection().sendReply(operation.request(), Cause.ACTIVATION_TERMINATION, !hasMoved);
@@ -172,14 +168,7 @@ final class CommandResponder {
     private void processOperation(Selection requested, Asdu request, boolean isAccepted) {
         PointAddress point = requested.point();
         boolean isClose = requested.hasState(true);
-        String operationId = "iec104-" + Long.toHexString(station.getEpoch()) + "-" + ++executeCount;
-        station.recordEvent(new FieldEvent.CommandReceived(
-                station.getId(),
-                requested.connection().getGatewayId(),
-                operationId,
-                point.point(),
-                isClose,
-                isAccepted ? "ACCEPTED" : "NOT_EXECUTED"));
+        String operationId = rtu.recordCommand(requested.connection(), point.point(), isClose, isAccepted);
         if (!isAccepted) {
             return;
         }
@@ -189,11 +178,10 @@ final class CommandResponder {
         if (operationsById.size() > MAX_UNTERMINATED_OPERATIONS) {
             operationsById.pollFirstEntry();
         }
-        operatingDevicesById.put(operationId, point.point());
         if (behaviors.contains(OutstationBehavior.HIDDEN_TRAVEL)) {
             station.getLoop().schedule(EARLY_TERMINATION_DELAY_NS, () -> terminateOperation(operationId, false));
         }
-        station.operateDevice(
+        rtu.startOperation(
                 operationId, point.point(), isClose, isClose && requested.address() == point.synchronizeAddress());
     }
 }

@@ -1,29 +1,30 @@
 package io.interlock.simulator.iec104;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
-import io.interlock.simulator.recording.FieldEvent;
-import io.interlock.simulator.station.ImpairedConnection;
+import io.interlock.simulator.rtu.EventQueue;
+import io.interlock.simulator.rtu.OutstationBehavior;
+import io.interlock.simulator.rtu.RtuConnection;
 import io.interlock.simulator.station.Station;
-import io.interlock.transport.Cancellable;
-import io.interlock.transport.Connection;
-import io.interlock.transport.ConnectionHandler;
-import io.interlock.transport.Identity;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The station's end of one connection. It has the two hazards of widely used implementations: replies overtake the
  * queued events, and a full event queue overwrites its oldest entry. Only an overflow point tells the gateway of that.
  */
-final class MasterConnection implements ConnectionHandler {
+final class MasterConnection extends RtuConnection<byte[]> {
+    /** All common addresses share the overflow signal. */
+    private static final int ALL_ADDRESSES = 0;
+
     private static final long REPLY_BATCH_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(800);
     private static final int BUSY_POLL_PERIOD = 3;
 
@@ -31,35 +32,23 @@ final class MasterConnection implements ConnectionHandler {
     private final Iec104StationDriver driver;
     private final ProcessImage image;
     private final CommandResponder commands;
-    private final ReplyCache cache;
     private final LinkLayer link;
-    private final EventQueue events;
+    private final EventQueue<byte[]> events;
 
     /** For {@link OutstationBehavior#REPEATED_REPLIES}, the unacknowledged responses by frame index. */
     private final NavigableMap<Long, byte[]> sentResponses = new TreeMap<>();
 
-    private @Nullable ImpairedConnection connection;
-    private Cancellable timer = () -> {};
-    private String gatewayId = "";
     private long sentAsduCount;
-    private long interrogationCount;
     private long pollRequestCount;
     private boolean isOverflowSignaled;
-    private boolean isActive;
 
-    MasterConnection(
-            Station station,
-            Iec104StationDriver driver,
-            ProcessImage image,
-            CommandResponder commands,
-            EventQueue events,
-            ReplyCache cache) {
-        this.events = events;
-        this.cache = cache;
-        this.image = image;
-        this.station = station;
+    MasterConnection(Iec104StationDriver driver, ProcessImage image, CommandResponder commands) {
+        super(driver);
         this.driver = driver;
+        this.image = image;
         this.commands = commands;
+        station = driver.getStation();
+        events = getEvents();
         link = new LinkLayer(LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, this::sendFrame, getTimeNs());
         if (driver.hasBehavior(OutstationBehavior.FIRST_FRAME_1)) {
             link.skipSendSequenceNumber();
@@ -67,38 +56,17 @@ final class MasterConnection implements ConnectionHandler {
     }
 
     @Override
-    public void onOpen(Connection openedConnection) {
-        connection = new ImpairedConnection(station, openedConnection);
-        Identity peer = openedConnection.getPeer();
-        if (peer != null && peer.role() != Identity.Role.GATEWAY) {
-            onClose("the certificate names " + peer + ", expected a gateway");
-        } else if (driver.addConnection(this)) {
-            gatewayId = peer == null ? "" : peer.id();
-            timer = station.getLoop().schedulePeriodically(TimeUnit.MILLISECONDS.toNanos(500), this::checkTimers);
-        } else {
-            onClose("the station has stopped");
-        }
-    }
-
-    @Override
-    public void onFrame(byte[] payload) {
-        driver.transmitFrame(false, payload, () -> closeOnLinkError(() -> receiveFrame(payload)));
-    }
-
-    private void receiveFrame(byte[] payload) {
-        if (connection == null) {
-            return;
-        }
+    protected void receiveFrame(byte[] payload) {
         boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, getTimeNs());
-        if (isActive) {
+        if (isActive()) {
             events.acknowledgeFrames(this, link.getAcknowledgedCount());
             sentResponses.headMap(link.getAcknowledgedCount()).clear();
         }
         if (link.isStarted() != wasStarted) {
             changeTransferState();
         }
-        if (asduBytes != null && !isActive) {
+        if (asduBytes != null && !isActive()) {
             throw new InvalidInputException("an I-frame arrived on an inactive connection");
         }
         Asdu request = asduBytes == null ? null : AsduCodec.decodeAsdu(asduBytes);
@@ -109,77 +77,44 @@ final class MasterConnection implements ConnectionHandler {
     }
 
     @Override
-    public void onClose(String reason) {
-        if (connection != null) {
-            connection.close(reason);
-        }
-        connection = null;
-        timer.cancel();
-        deactivate();
-        driver.removeConnection(this);
-    }
-
-    String getGatewayId() {
-        return gatewayId;
-    }
-
-    /** Stops data transfer without telling the peer. */
-    void deactivate() {
-        if (isActive) {
+    protected void onDeactivation() {
+        if (isActive()) {
             events.requeueUnacknowledgedEvents(this);
             driver.getUnacknowledgedResponses().addAll(sentResponses.values());
             sentResponses.clear();
         }
-        isActive = false;
         commands.cancelSelection(this);
-    }
-
-    void cacheValue(int pointIndex, int value) {
-        cache.cacheValue(pointIndex, value, getTimeNs());
     }
 
     private void changeTransferState() {
         deactivate();
         if (link.isStarted()) {
-            driver.activateConnection(this);
-            isActive = true;
+            activate();
             List<byte[]> repeatedResponses = List.copyOf(driver.getUnacknowledgedResponses());
             driver.getUnacknowledgedResponses().clear();
             repeatedResponses.forEach(this::sendAsdu);
             isOverflowSignaled = false;
-            if (!driver.hasStationWideQueue()) {
-                // No events were kept for this connection while it was stopped.
-                events.discardEvents();
-            }
             sendQueuedEvents();
             if (isOverflowSignaled) {
-                cache.clearValues();
-                events.resetLoss();
+                clearCache();
+                events.markLossReported(ALL_ADDRESSES, events.getLossCount());
                 isOverflowSignaled = false;
             }
         }
     }
 
-    boolean isActive() {
-        return isActive;
-    }
-
-    void queueEvent(byte[] asdu) {
-        events.addEvent(asdu);
-        sendQueuedEvents();
-    }
-
     /** One overflow signal covers all losses up to the next interrogation reply, before which the gateway trusts no reading. */
-    void sendQueuedEvents() {
-        if (isActive
-                && events.hasLostEvents()
+    @Override
+    protected void sendQueuedEvents() {
+        if (isActive()
+                && events.hasUnreportedLoss(ALL_ADDRESSES)
                 && !isOverflowSignaled
                 && !driver.hasBehavior(OutstationBehavior.SILENT_OVERFLOW)) {
             isOverflowSignaled = true;
             image.createOverflowEvents(driver.createTimeTag()).forEach(this::sendAsdu);
         }
-        while (isActive && link.isWindowOpen() && events.hasUnsentEvent()) {
-            sendAsdu(events.takeEvent(this, sentAsduCount));
+        while (isActive() && link.isWindowOpen() && events.hasUnsentEvent(event -> true)) {
+            sendAsdu(requireNonNull(events.takeEvent(this, sentAsduCount, event -> true)));
         }
     }
 
@@ -206,7 +141,7 @@ final class MasterConnection implements ConnectionHandler {
 
     private void answerRead(Asdu request) {
         List<byte[]> reply = image.createReadReply(
-                request.commonAddress(), request.objects().getFirst().address());
+                request.commonAddress(), request.objects().getFirst().address(), driver::getReportedValue);
         if (reply.isEmpty()) {
             sendReply(request, Cause.UNKNOWN_OBJECT_ADDRESS, true);
         }
@@ -236,12 +171,11 @@ final class MasterConnection implements ConnectionHandler {
         if (!driver.hasBehavior(OutstationBehavior.NO_POLL_CONFIRMATION)) {
             sendReply(request, Cause.ACTIVATION_CONFIRMATION, false);
         }
-        // A stale value that no event has contradicted is undetectable, so a reply that overtakes events is current.
-        if (events.hasUnsentEvent() || events.hasLostEvents()) {
-            cache.clearValues();
+        if (events.hasUnsentEvent(event -> true) || events.hasUnreportedLoss(ALL_ADDRESSES)) {
+            clearCache();
         }
-        if (isActive) {
-            events.resetLoss();
+        if (isActive()) {
+            events.markLossReported(ALL_ADDRESSES, events.getLossCount());
             isOverflowSignaled = false;
         }
         image.createInterrogationReply(
@@ -250,15 +184,7 @@ final class MasterConnection implements ConnectionHandler {
         if (!driver.hasBehavior(OutstationBehavior.NO_POLL_TERMINATION)) {
             sendReply(request, Cause.ACTIVATION_TERMINATION, false);
         }
-        if (connection != null) {
-            // Recorded when the reply is queued, which can precede its transmission.
-            station.recordEvent(new FieldEvent.EchoSent(
-                    station.getId(), gatewayId, ++interrogationCount, 0, getTimeNs() - arrivalTimeNs));
-        }
-    }
-
-    private int getReplyValue(int pointIndex) {
-        return cache.getValue(pointIndex, image.getValue(pointIndex), getTimeNs());
+        recordPollReply(arrivalTimeNs);
     }
 
     private void sendAsdu(byte[] asdu) {
@@ -268,29 +194,11 @@ final class MasterConnection implements ConnectionHandler {
             sentResponses.put(sentAsduCount, asdu);
         }
         sentAsduCount++;
-        closeOnLinkError(() -> link.sendAsdu(asdu, getTimeNs()));
+        closeOnInvalidInput(() -> link.sendAsdu(asdu, getTimeNs()));
     }
 
-    private void checkTimers() {
-        closeOnLinkError(() -> link.checkTimers(getTimeNs()));
-    }
-
-    private void closeOnLinkError(Runnable action) {
-        try {
-            action.run();
-        } catch (InvalidInputException exception) {
-            onClose(String.valueOf(exception.getMessage()));
-        }
-    }
-
-    private void sendFrame(byte[] frame) {
-        ImpairedConnection target = connection;
-        if (target != null) {
-            driver.transmitFrame(true, frame, () -> target.send(frame));
-        }
-    }
-
-    private long getTimeNs() {
-        return station.getLoop().getMonotonicTimeNs();
+    @Override
+    protected void checkTimers() {
+        link.checkTimers(getTimeNs());
     }
 }

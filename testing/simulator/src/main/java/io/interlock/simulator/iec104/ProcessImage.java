@@ -7,6 +7,7 @@ import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import io.interlock.iec104.pointlist.PointType;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.simulator.station.Station;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,9 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The values that an outstation reports for the points of its point list, and their encoding. */
+/** Encodes the values that an outstation reports for the points of its point list. */
 final class ProcessImage {
     private static final int FIRST_UNLISTED_ADDRESS = 1_000_000;
     private static final int UNLISTED_SIGNAL_COUNT = 1000;
@@ -26,7 +26,6 @@ final class ProcessImage {
 
     private final Set<OutstationBehavior> behaviors;
     private final @Nullable PointAddress[] addressesByIndex;
-    private final int[] values;
     private final List<PointAddress> overflowPoints;
     private final Set<Integer> commonAddresses;
 
@@ -38,9 +37,6 @@ final class ProcessImage {
         addressesByIndex = station.getPoints().stream()
                 .map(point -> addressesById.get(point.id()))
                 .toArray(PointAddress[]::new);
-        values = IntStream.range(0, addressesByIndex.length)
-                .map(station::getValue)
-                .toArray();
         overflowPoints = addresses.points().stream()
                 .filter(point -> point.type() == PointType.OVERFLOW)
                 .toList();
@@ -52,18 +48,10 @@ final class ProcessImage {
         return commonAddresses.contains(commonAddress);
     }
 
-    int getValue(int pointIndex) {
-        return values[pointIndex];
-    }
-
-    void setValue(int pointIndex, int value) {
-        values[pointIndex] = value;
-    }
-
-    void addEvent(AsduPacker packer, int pointIndex, long timeTag) {
+    void addEvent(AsduPacker packer, int pointIndex, int value, long timeTag) {
         PointAddress point = addressesByIndex[pointIndex];
         if (point != null) {
-            addPoint(packer, point, point.type().getTaggedType(), values[pointIndex], timeTag);
+            addPoint(packer, point, point.type().getTaggedType(), value, timeTag);
         }
     }
 
@@ -91,8 +79,8 @@ final class ProcessImage {
     }
 
     /** Returns no ASDU if no point has {@code address}. */
-    List<byte[]> createReadReply(int commonAddress, int address) {
-        return packPoints(commonAddress, point -> point.listMonitoredAddresses().contains(address), this::getValue)
+    List<byte[]> createReadReply(int commonAddress, int address, IntUnaryOperator valueLookup) {
+        return packPoints(commonAddress, point -> point.listMonitoredAddresses().contains(address), valueLookup)
                 .drainAsdus(Cause.REQUESTED);
     }
 

@@ -14,7 +14,7 @@ import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;

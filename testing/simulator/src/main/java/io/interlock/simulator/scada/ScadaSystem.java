@@ -8,7 +8,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointListGenerator;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
 import io.interlock.transport.Network;

@@ -12,7 +12,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.simulator.ControlMessages;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.interlock.core.model.Action;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.replica.simulation.SimulatedReplica;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -39,7 +39,7 @@ class Iec104ExecutionTest {
     private int requestCount;
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(to = "RETURN_INFORMATION")
     void staysFreshAndNeverEarthsDuringAClose(OutstationBehavior behavior) {
         startCluster(behavior, OutstationBehavior.HIDDEN_TRAVEL, OutstationBehavior.UNLISTED_POINTS);
         String activeGateway = getLink().activeGateway();

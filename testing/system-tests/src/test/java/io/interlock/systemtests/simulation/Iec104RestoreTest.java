@@ -11,7 +11,7 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

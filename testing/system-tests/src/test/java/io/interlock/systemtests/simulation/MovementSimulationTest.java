@@ -9,7 +9,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.replica.simulation.SimulatedReplica;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import ch.qos.logback.classic.Logger;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleModes;
-import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.rtu.OutstationBehavior;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.interlock.simulator.iec104;
+package io.interlock.simulator.rtu;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.CsvTable;
@@ -38,7 +38,7 @@ public record BehaviorSelection(List<String> items) {
         Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
         Set<OutstationBehavior> variants = EnumSet.complementOf(COMMAND_BEHAVIORS);
         // Another variant would change the behaviors of every station in each seeded run.
-        variants.removeAll(EnumSet.range(OutstationBehavior.REPEATED_REPLIES, OutstationBehavior.RETURN_INFORMATION));
+        variants.retainAll(EnumSet.range(OutstationBehavior.OPERATE_ON_SELECT, OutstationBehavior.UNLISTED_POINTS));
         for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, variants)) {
             group.stream().skip(index % (group.size() + 1)).findFirst().ifPresent(behaviors::add);
         }

@@ -1,4 +1,4 @@
-package io.interlock.simulator.iec104;
+package io.interlock.simulator.rtu;
 
 import io.interlock.iec104.pointlist.CommandType;
 import io.interlock.iec104.pointlist.PointList;
@@ -71,7 +71,9 @@ public enum OutstationBehavior {
     /** A full event queue overwrites its oldest entry without an overflow signal, as that of lib60870 does. */
     SILENT_OVERFLOW,
     /** Gives the events of a commanded movement the cause 11, "return information caused by a remote command". */
-    RETURN_INFORMATION;
+    RETURN_INFORMATION,
+    /** Has one event queue. A new TCP connection closes the previous one, and gets its unacknowledged events. */
+    SINGLE_SOCKET;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {
@@ -90,13 +92,16 @@ public enum OutstationBehavior {
     }
 
     static boolean hasStationWideQueue(Set<OutstationBehavior> behaviors) {
-        return behaviors.contains(STATION_WIDE_CACHE) || behaviors.contains(SHARED_QUEUE);
+        return behaviors.contains(STATION_WIDE_CACHE)
+                || behaviors.contains(SHARED_QUEUE)
+                || behaviors.contains(SINGLE_SOCKET);
     }
 
     static boolean evictsConnections(Set<OutstationBehavior> behaviors) {
         return behaviors.contains(SINGLE_ACTIVE_CONNECTION)
                 || behaviors.contains(STATION_WIDE_CACHE)
-                || behaviors.contains(REPEATED_REPLIES);
+                || behaviors.contains(REPEATED_REPLIES)
+                || behaviors.contains(SINGLE_SOCKET);
     }
 
     static int getCacheAgeMs(Set<OutstationBehavior> behaviors) {
@@ -138,7 +143,7 @@ public enum OutstationBehavior {
 
     private Map<String, Object> getRequiredSettings() {
         return switch (this) {
-            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE, REPEATED_REPLIES ->
+            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE, REPEATED_REPLIES, SINGLE_SOCKET ->
                 Map.of("singleActiveConnection", true);
             case UNTAGGED_COMMANDS -> Map.of("commandTimeTags", false);
             case DIRECT_EXECUTE -> Map.of("directExecute", true);

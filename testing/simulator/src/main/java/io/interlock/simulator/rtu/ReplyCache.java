@@ -1,4 +1,4 @@
-package io.interlock.simulator.iec104;
+package io.interlock.simulator.rtu;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
