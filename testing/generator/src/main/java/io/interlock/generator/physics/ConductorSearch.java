@@ -40,6 +40,11 @@ final class ConductorSearch {
         return false;
     }
 
+    /** Returns whether the last search has visited its whole component. */
+    boolean isExhausted() {
+        return expandedCount == visitedCount;
+    }
+
     /** Calls {@code action} for each node of the last search: the whole component, if it found no goal. */
     void forEachVisitedNode(IntConsumer action) {
         for (int index = 0; index < visitedCount; index++) {

@@ -71,10 +71,13 @@ public final class PhysicalGrid {
         };
         if (closed && isLive[first] != isLive[second]) {
             traversal.forEachReachableNode(isLive[first] ? second : first, otherEdges, toggleNode);
-        } else if (!closed
-                && isLive[first]
-                && !(reachesSource(first, otherEdges) && reachesSource(second, otherEdges))) {
-            traversal.forEachVisitedNode(toggleNode);
+        } else if (!closed && isLive[first] && !hasPathAround(device, this::isConducting)) {
+            // A search from the larger side would visit much of the grid for each feeder that is switched off.
+            int smallerSide = traversal.isExhausted() ? first : second;
+            if (!reachesSource(smallerSide, otherEdges)
+                    || !reachesSource(smallerSide == first ? second : first, otherEdges)) {
+                traversal.forEachVisitedNode(toggleNode);
+            }
         }
     }
 
