@@ -95,6 +95,19 @@ The gateway reports no event that repeats its previous one; before, each refresh
 | Discarding a retained event after two different ones before the fence also discarded that of an ordinary movement | Only an older tag shows that a shared queue has reordered them |
 | A gap discarded the readings that permits retain; a stream without a command delay passed for a station link; a handover forgot undecodable data | Each is fixed where it arose |
 
+### Uncommitted contradictions
+
+Without a quorum, an owner acknowledges an event from its disk. If it then dies, its successor believed a cache that is older than the profile states. Release 4.0.0 did not.
+
+| Option | Verdict |
+| --- | --- |
+| A rule in the replicas | Impossible: the log and the frames are the same as when the switch has moved there and back, which must read as known. |
+| Acknowledge a contradicted event only after its commit | It needs no other process, but the RTU's window fills with replies, so the SCADA's data stops with the quorum. |
+| The standby uploads a copy of the owner's records | It would also save the history, but its upload advances the cursor of a stream that may still be current. |
+| **The status between gateways lists the uncommitted contradictions** | Chosen, and the only one built (`ContradictionExchange`). At the next grant they become late records. It can only make a point unknown. |
+
+An announcement from before the station's last watermark is dropped, since it may have ended. The case that remains is that of 4.0.0: the owner reaches nobody, or dies within the 250 ms between two statuses.
+
 ## Upgrade
 
 An upgraded gateway dials nothing under a leader of level 4, and gets no grant while a gateway of 4.0.0 for that station is connected. The first grant converts the leader's

@@ -1,7 +1,7 @@
 # A gateway's crash or change lost the events that it had acknowledged (known bugs 10 and 3)
 
 **Since 5.0.0,** [the owner path](../scada-proxy.md#the-proxy-on-the-owner-path) replaces the event log below, and known bug 10 is fixed (`EventSurvivalTest`). Known bug 3 remains for a cache that is older than its profile says:
-`believesAFrozenCacheAfterAnEventThatOnlyADeadGatewayHas` and one case of `loggedEventDoesNotConfirmACacheAfterALaterOneWithoutAQuorum` are expected to fail. The rest describes the path of 4.0.0, with its classes and tests.
+`believesAFrozenCacheAfterAnEventThatOnlyADeadGatewayHas`, in which the gateways are also cut off from each other, is expected to fail. See [the announcements](../field-path.md#uncommitted-contradictions). The rest describes the path of 4.0.0, with its classes and tests.
 
 Found by the model-run review of the project's records. The proxy acknowledged each event to the RTU, and kept it only in its own memory.
 

@@ -1,5 +1,7 @@
 package io.interlock.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
@@ -117,8 +119,14 @@ public final class Gateway implements AutoCloseable {
             Uplink uplink,
             DiagnosisReporter diagnoses) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
-        PeerGateways peers =
-                new PeerGateways(configuration.id(), configuration.stationAddress(), uplink, environment.network());
+        OwnerPath path =
+                configuration.iec104() == null ? null : createOwnerPath(configuration.id(), environment, uplink);
+        PeerGateways peers = new PeerGateways(
+                configuration.id(),
+                configuration.stationAddress(),
+                uplink,
+                environment.network(),
+                path == null ? null : path.getContradictionExchange());
         components.add(peers);
         if (!outstations.isEmpty()) {
             uplink.addListener(peers);
@@ -131,7 +139,7 @@ public final class Gateway implements AutoCloseable {
                 peers::createHandler));
         if (configuration.iec104() != null) {
             drivers.add(createIec104Driver(
-                    createOwnerPath(configuration.id(), environment, uplink),
+                    requireNonNull(path),
                     configuration.iec104(),
                     outstations,
                     tuning,

@@ -3,6 +3,7 @@ package io.interlock.gateway.activation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.gateway.owner.ContradictionExchange;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Exchanges {@link PeerStatus} with the other gateways, so that a gateway without a leader can tell its own partition from a
  * lost quorum. Each gateway dials the station address of every other, and one of the two connections suffices. The status is advisory:
- * it decides only whether a gateway without a leader serves the SCADA.
+ * it decides whether a gateway without a leader serves the SCADA, and its {@link ContradictionExchange} can only make points unknown.
  */
 public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGateways.class);
@@ -44,6 +45,7 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
     private final String stationAddress;
     private final LeaderChannel leader;
     private final Network network;
+    private final @Nullable ContradictionExchange contradictions;
 
     /** Confined to the event loop of {@link #leader}. An entry outlasts the leader that sent its address. */
     private final Map<String, Dialer> dialersByGateway = new TreeMap<>();
@@ -54,7 +56,13 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
 
     private record Dialer(String address, Cancellable reconnector) {}
 
-    public PeerGateways(String gatewayId, String stationAddress, LeaderChannel leader, Network network) {
+    public PeerGateways(
+            String gatewayId,
+            String stationAddress,
+            LeaderChannel leader,
+            Network network,
+            @Nullable ContradictionExchange contradictions) {
+        this.contradictions = contradictions;
         this.gatewayId = gatewayId;
         this.stationAddress = stationAddress;
         this.leader = leader;
@@ -144,9 +152,11 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
         @Override
         public void onFrame(byte[] payload) {
             silentIntervalCount = 0;
-            activeStationsByPeer.put(
-                    this,
-                    Set.copyOf(BinaryCodec.decode(payload, PeerStatus.class).activeStations()));
+            PeerStatus status = BinaryCodec.decode(payload, PeerStatus.class);
+            activeStationsByPeer.put(this, Set.copyOf(status.activeStations()));
+            if (contradictions != null) {
+                contradictions.applyAnnouncement(status.contradictions(), loop.getMonotonicTimeNs());
+            }
         }
 
         @Override
@@ -170,7 +180,8 @@ public final class PeerGateways implements LeaderChannel.Listener, Cancellable {
                                 : "no status for " + MAX_SILENT_INTERVALS + " intervals");
             } else {
                 openConnection.send(BinaryCodec.encode(new PeerStatus(
-                        intervalsWithLeader < MIN_INTERVALS_WITH_LEADER ? List.of() : List.copyOf(activeStations))));
+                        intervalsWithLeader < MIN_INTERVALS_WITH_LEADER ? List.of() : List.copyOf(activeStations),
+                        contradictions == null ? null : contradictions.createAnnouncement())));
             }
         }
     }

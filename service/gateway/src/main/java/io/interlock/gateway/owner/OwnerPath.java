@@ -3,6 +3,7 @@ package io.interlock.gateway.owner;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
@@ -34,10 +35,14 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
     /** The leader answers each request for a successor, if there is one. */
     private static final long SUCCESSOR_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
+    /** An event can reach the standby this much earlier than the owner, whose queue a reply has overtaken. */
+    static final long REPLAY_MARGIN_NS = SECONDS.toNanos(2);
+
     private final String gatewayId;
     private final LeaderChannel leader;
     private final EventLoop loop;
     private final StreamWriter writer;
+    private final ContradictionExchange contradictions;
     private final StreamUploader uploader;
     private final RecordSyncer syncer;
     private final Cancellable timer;
@@ -60,6 +65,11 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         boolean isSameGrant(@Nullable ReceivedGrant other) {
             return other != null && other.incarnation == incarnation && other.grant.epoch() == grant.epoch();
         }
+
+        /** Returns the time of the station's last committed watermark before the grant, or a slightly later one. */
+        long computeReportedUntilNs() {
+            return receiveTimeNs - MILLISECONDS.toNanos(grant.unreportedMs());
+        }
     }
 
     /** {@code runId} must be random. */
@@ -74,7 +84,8 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         this.gatewayId = gatewayId;
         this.leader = leader;
         loop = leader.getLoop();
-        writer = new StreamWriter(runId, this::removeEndedCommand);
+        writer = new StreamWriter(runId);
+        contradictions = new ContradictionExchange(writer);
         WriteAheadLog log = new WriteAheadLog(disk.storage());
         List<StreamBatch> recoveredBatches = log.recoverBatches();
         syncer = new RecordSyncer(loop, writer, log, disk.executor(), alarms);
@@ -163,6 +174,10 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         loop.execute(uploader::uploadIfDue);
     }
 
+    public ContradictionExchange getContradictionExchange() {
+        return contradictions;
+    }
+
     StreamWriter getWriter() {
         return writer;
     }
@@ -212,11 +227,16 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
         }
     }
 
-    /** Thread-safe. */
-    private void removeEndedCommand(StreamRecord record) {
+    /** As {@link StreamWriter#appendRecord}, for a record of an own stream. Thread-safe. */
+    long appendRecord(StreamRecord record) {
+        long recordCount = writer.appendRecord(record);
+        if (record.content() instanceof StreamRecord.Contradiction) {
+            contradictions.trackRecord(record, recordCount);
+        }
         if (record.content() instanceof StreamRecord.CommandResult result && !result.isPending()) {
             requireNonNull(openCommandsByStation.get(record.station())).removeCommand(result.permitId());
         }
+        return recordCount;
     }
 
     /** A gateway cannot tell whether an incarnation has begun with a restore. */
@@ -231,18 +251,20 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
     private void applyGrant(ReceivedGrant received) {
         String station = received.grant().station();
         ReceivedGrant previous = grantsByStation.get(station);
-        if (previous != null && received.isSameGrant(previous)) {
-            grantsByStation.put(
-                    station,
-                    new ReceivedGrant(
-                            previous.grant().withContradictions(received.grant().contradictions()),
-                            previous.incarnation(),
-                            previous.receiveTimeNs()));
-            notifyAgent(station, agent -> agent.applyLateContradictions(received.grant()));
-        } else if (agentsByStation.containsKey(station)) {
-            grantsByStation.put(station, received);
-            notifyAgent(station, OwnershipAgent::checkOwnership);
+        if (!agentsByStation.containsKey(station)) {
+            return;
         }
+        boolean isRepeated = received.isSameGrant(previous);
+        if (!isRepeated) {
+            contradictions.adoptAnnouncements(station, received.computeReportedUntilNs() - REPLAY_MARGIN_NS);
+        }
+        ReceivedGrant first = isRepeated ? requireNonNull(previous) : received;
+        ReplicaToGateway.Grant grant = first.grant()
+                .withContradictions(contradictions.addAdoptedContradictions(
+                        station, received.grant().contradictions()));
+        grantsByStation.put(station, new ReceivedGrant(grant, first.incarnation(), first.receiveTimeNs()));
+        notifyAgent(
+                station, isRepeated ? agent -> agent.applyLateContradictions(grant) : OwnershipAgent::checkOwnership);
     }
 
     private void notifyAgent(String station, Consumer<OwnershipAgent> action) {

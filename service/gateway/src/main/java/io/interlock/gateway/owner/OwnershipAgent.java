@@ -38,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class OwnershipAgent implements OutstationListener {
     /** Exceeds the time in which a successor can continue a handover of this gateway's previous process. */
     private static final long MIN_UPTIME_WITHOUT_GRANT_NS = SECONDS.toNanos(10);
-    /** An event can reach the standby this much earlier than the owner, whose queue a reply has overtaken. */
-    private static final long REPLAY_MARGIN_NS = SECONDS.toNanos(2);
 
     /** The longest round trip at which readings can stay fresh. */
     private static final long MAX_ROUND_TRIP_NS = MILLISECONDS.toNanos(StationLink.MAX_AGE_MS / 2);
@@ -378,8 +376,7 @@ public final class OwnershipAgent implements OutstationListener {
         boolean isFirstStart = usedGrantsByStation.put(station, grant) == null && !isStartedWithoutGrant;
         StandbyListener standby = standbyListenersByStation.remove(station);
         StandbyListener currentStandby = listeningStations.remove(station) ? standby : null;
-        long replayStartNs =
-                grant.receiveTimeNs() - MILLISECONDS.toNanos(grant.grant().unreportedMs()) - REPLAY_MARGIN_NS;
+        long replayStartNs = grant.computeReportedUntilNs() - OwnerPath.REPLAY_MARGIN_NS;
         StreamRecord.Handover handover = grant.grant().handover();
         boolean isContinuous = isFirstStart
                 && handover != null
@@ -395,7 +392,7 @@ public final class OwnershipAgent implements OutstationListener {
                     contradictions,
                     currentStandby.listLatestEvents(loop.getMonotonicTimeNs() - profile.getMaxCacheAgeNs()),
                     loop.getMonotonicTimeNs() - currentStandby.getContinuityStartNs());
-            interpreter.endContradictions(currentStandby.listLatestEvents(replayStartNs + REPLAY_MARGIN_NS));
+            interpreter.endContradictions(currentStandby.listLatestEvents(grant.computeReportedUntilNs()));
         } else if (isContinuous) {
             interpreter.startStream(
                     started, contradictions, requireNonNull(handover).retainedEvents(), Long.MAX_VALUE);
@@ -408,7 +405,7 @@ public final class OwnershipAgent implements OutstationListener {
     }
 
     private RecordStream createStream(String station) {
-        return new RecordStream(station, requireNonNull(connection), path.getWriter(), requireNonNull(acknowledger));
+        return new RecordStream(station, requireNonNull(connection), path, requireNonNull(acknowledger));
     }
 
     private @Nullable ReceivedGrant findUnusedGrant(String station) {

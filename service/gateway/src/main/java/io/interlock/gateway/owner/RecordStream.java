@@ -7,15 +7,17 @@ import io.interlock.gateway.driver.StationConnection;
 final class RecordStream {
     private final String station;
     private final StationConnection connection;
+    private final OwnerPath path;
     private final StreamWriter writer;
     private final FrameAcknowledger acknowledger;
     private boolean isGranted;
     private boolean isEnded;
 
-    RecordStream(String station, StationConnection connection, StreamWriter writer, FrameAcknowledger acknowledger) {
+    RecordStream(String station, StationConnection connection, OwnerPath path, FrameAcknowledger acknowledger) {
         this.station = station;
         this.connection = connection;
-        this.writer = writer;
+        this.path = path;
+        writer = path.getWriter();
         this.acknowledger = acknowledger;
     }
 
@@ -40,7 +42,7 @@ final class RecordStream {
 
     void appendRecord(StreamRecord.Content content) {
         if (!isEnded) {
-            acknowledger.setRecordCount(writer.appendRecord(new StreamRecord(station, connection.getEpoch(), content)));
+            acknowledger.setRecordCount(path.appendRecord(new StreamRecord(station, connection.getEpoch(), content)));
         }
     }
 

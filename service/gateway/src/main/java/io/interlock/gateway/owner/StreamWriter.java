@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Numbers the records of all streams of one gateway process, and keeps them until they are committed. A record is
@@ -23,7 +22,7 @@ final class StreamWriter {
     private static final int MAX_UNCOMMITTED_RECORDS = 1_000_000;
 
     private final long runId;
-    private final Consumer<StreamRecord> recordListener;
+
     private final List<StreamRecord> records = new ArrayList<>();
     private final Map<String, PendingMark> marksByStation = new LinkedHashMap<>();
     private final Set<String> stationsWithUnsentMark = new LinkedHashSet<>();
@@ -44,15 +43,14 @@ final class StreamWriter {
             boolean hasReadings,
             long recordCount) {}
 
-    StreamWriter(long runId, Consumer<StreamRecord> recordListener) {
-        this.recordListener = recordListener;
+    StreamWriter(long runId) {
         this.runId = runId;
     }
 
     /** Returns the number of records up to and including {@code record}. */
     synchronized long appendRecord(StreamRecord record) {
         records.add(record);
-        recordListener.accept(record);
+
         return getRecordCount();
     }
 
@@ -69,6 +67,10 @@ final class StreamWriter {
 
     synchronized long getRecordCount() {
         return firstIndex + records.size();
+    }
+
+    long getRunId() {
+        return runId;
     }
 
     long getCommittedCount() {

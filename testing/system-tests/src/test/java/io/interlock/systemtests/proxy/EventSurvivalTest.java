@@ -478,7 +478,7 @@ class EventSurvivalTest extends AbstractProxyTest {
 
     /** Only the disk of a dead gateway has the event. The outstation's cache shows it after 9.5 s, or never. */
     @ParameterizedTest
-    @CsvSource({"false,false", "true,false", "true,true"})
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
     void doesNotBelieveACacheAfterAnEventThatOnlyADiskHas(boolean isWriterSuccessor, boolean isCacheFrozen)
             throws IOException {
         maxCacheAgeMs = 10_000;
@@ -534,11 +534,8 @@ class EventSurvivalTest extends AbstractProxyTest {
         runForMs(10_000);
 
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-        Reading reading = getState().getPointStatus("FEEDER").reading();
-        if (isWriterKilled) {
-            KnownBugs.expectFailure("known bug 3", () -> assertThat(reading).isEqualTo(Reading.UNCONFIRMED));
-        } else {
-            assertThat(reading).isEqualTo(Reading.UNCONFIRMED);
+        assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.UNCONFIRMED);
+        if (!isWriterKilled) {
             outstation.setPosition(2, "02");
             runForMs(3_000);
             assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.CLOSED);
@@ -562,10 +559,65 @@ class EventSurvivalTest extends AbstractProxyTest {
         assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.OPEN);
     }
 
-    /** The cache is older than the profile says. */
+    /** The outstation answers polls from a cache that never catches up, although its profile states that it has none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotBelieveAFrozenCacheAfterAnEventThatWasAcknowledgedWithoutAQuorum(boolean isWriterSuccessor)
+            throws IOException {
+        startGateways(PROXY);
+        String first = getLink().activeGateway();
+        String second = getStandbyGateway();
+        long term = getState().getTerm();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        runForMs(12_000);
+        gateways.get(first).kill();
+        if (isWriterSuccessor) {
+            outstation.findSession(second).connection.close("test");
+            world.partition(second, "rtu");
+            startGateway(first);
+            runForMs(3_000);
+        }
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        for (int step = 0; step < 1_000; step++) {
+            runForMs(10);
+            assertThat(getLink().status() == StationLink.Status.FRESH
+                            && getState().getTerm() > term
+                            && !getState().getPointStatus("EARTH").reading().isUnknown())
+                    .isFalse();
+        }
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getState().getPointStatus("EARTH").reading().isUnknown()).isTrue();
+    }
+
+    /** The last announcement is from before the link between the gateways failed, and the switch has since moved back. */
+    @Test
+    void standbyDiscardsAnAnnouncedContradictionThatHasBeenCommitted() throws IOException {
+        startGateways(PROXY);
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        outstation.active.sendAsdu(EARTH_CLOSED);
+        runForMs(2_000);
+        world.partition("g1", "g2");
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(10_000);
+        outstation.setPosition(3, "02");
+        runForMs(2_000);
+        outstation.setPosition(3, "01");
+        runForMs(2_000);
+
+        gateways.get(getLink().activeGateway()).kill();
+        runForMs(5_000);
+
+        assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.OPEN);
+    }
+
+    /** The cache is older than the profile says, and the gateway reaches no other process. */
     @Test
     void believesAFrozenCacheAfterAnEventThatOnlyADeadGatewayHas() throws IOException {
         startGateways(PROXY);
+        world.partition("g1", "g2");
         group.getReplicas().forEach(SimulatedReplica::cutPower);
         outstation.active.sendAsdu(EARTH_CLOSED);
         runForMs(12_000);

@@ -162,7 +162,7 @@ class ProxyRandomFaultTest extends AbstractProxyTest {
                             public void onOpen(Connection connection) {
                                 peer.schedulePeriodically(
                                         MILLISECONDS.toNanos(250),
-                                        () -> connection.send(BinaryCodec.encode(new PeerStatus(List.of("A")))));
+                                        () -> connection.send(BinaryCodec.encode(new PeerStatus(List.of("A"), null))));
                             }
 
                             @Override
