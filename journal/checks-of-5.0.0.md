@@ -62,7 +62,7 @@ load current into a charging current, which no row of `Exposure` counts. A wider
 | The console settled a request with its last deadline, not its latest; a client kept the highest incarnation; a wrong status 410 beside replicas of 4.0.0 | 6813e8ce | Reading | Fixed in 6e70e49d |
 | No test that was run detected these mutants within its time limit: `PermitIndex` ignores `devicesBeforeFirstTrip`; `TravelingDisconnectors` ignores trips | 2894ae3d, af553acb | Mutants | Open. The code is right by reading, and no present claim reaches the second. |
 | A scripted test of the bound on log time was replaced by a weaker one | a4c61763 | Reading | Restored in 8d1dca6a |
-| Two fault checks without enough CPU each failed `SECTION_CHANGE` once | 6813e8ce, 507d4e50 | Two further records, and a test | Open: a change and change back [waited in an RTU's backlog](bugs/starved-section-change.md). |
+| Two fault checks without enough CPU each failed `SECTION_CHANGE` once | 6813e8ce, 507d4e50 | Two further records, and a test | Fixed: a change and change back [waited in an RTU's backlog](bugs/starved-section-change.md). |
 | A takeover dropped an uncommitted contradiction, so a closed switch read `OPEN` | The owner path | Simulation | Fixed in 50b99999; the simulation passes |
 | Two events before the fence discarded a retained event, with the same result | The owner path | Simulation | The same |
 | A handover trusted the default of `eventQueue`, and lost an event without a gap in 3 of 14 timings | The owner path | Simulation | The same |

@@ -1,4 +1,4 @@
-# starved-section-change: A change and change back that wait in an RTU's backlog void no permit (open)
+# starved-section-change: A change and change back that wait in an RTU's backlog void no permit (fixed)
 
 - **Found by:** `FaultRunTest` on 6813e8ce and 507d4e50, at a load average above 100 on 32 cores, and by fault checks whose whole cluster had two cores
   (`--stations=12 --iec104-percent=50 --faults=0 --line-probes`). Each had one `SECTION_CHANGE` violation, and no record was kept.
@@ -6,7 +6,7 @@
   A change that has been reversed is in no reply, so its section keeps its version until the events arrive. The checker expects that within 2 s.
   The checker is right about the promise, and the RTU breaks a [stated assumption](../../docs/stations.md#what-the-2-s-limit-assumes).
 - **Effect:** The dispatch was still checked in full, on readings that were true and under 2 s old. Only the refusal for the changed section was missing.
-- **Test:** `EventBacklogSimulationTest` is the expected failure, with one owning gateway and 96 earlier events on a link of 40 frames a second. Its control, without them, is refused.
+- **Test:** `EventBacklogSimulationTest` failed before the fix, with one owning gateway and 96 earlier events on a link of 40 frames a second. `BacklogEstimatorTest` covers wrong clocks and untagged events.
 
 ## Trace
 
@@ -28,5 +28,14 @@ Wrong guesses: that the checker took an unknown point for known, and that the re
 | --- | --- |
 | Advance the watermark only at a poll that found the queue empty | `IdleDetector` needs 100 ms without a frame, so every busy station would be stale in a storm. Not built. |
 | Limit the watermark to the time tag of the latest event while the queue is not known to be empty, corrected by the smallest delay seen on that connection | It can only make readings older, so a wrong clock costs refusals alone. It needs time tags, and makes a station with a backlog of over 2 s unknown, although its replies are true. Not built. |
-| Keep that bound apart from the watermark, and let only a dispatch wait for it | The fewest refusals, but a second time for each station in the log. Not built. |
+| Keep that bound apart from the watermark, and let only a dispatch wait for it | Chosen. The log has the second time only during a backlog. The dispatch is refused instead of delayed, because a backlog of 2 s does not end within 250 ms. |
 | Let the checker count from the time at which the RTU sent the event | It would hide the broken promise. Rejected. |
+
+## Fix
+
+`BacklogEstimator` gives each poll the time from which on events may be queued, and `EventBacklogCheck` refuses a permit that is older than 2 s if that time is too.
+
+- It acts only on evidence of a backlog. Demanding proof of an empty queue would refuse at every busy station without tags, and at one that batches its replies.
+- The station's clock may be wrong by any amount. A delay cannot be negative, or begin before the last quiet poll, and each such value corrects the offset.
+- Without tags, at least w / 2 event frames in each round trip count as a full window. An RTU that paces untagged events below that hides its backlog, which the manual states.
+- A poll during a backlog no longer counts as proof of an empty queue. `IdleDetector` could take the pause between two windows for that.

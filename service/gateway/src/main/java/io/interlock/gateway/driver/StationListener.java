@@ -11,6 +11,9 @@ public interface StationListener {
     /** {@code wasQueueEmpty} is true if the station had no queued event when the poll was sent. */
     void onPollEnd(int pollGroup, long sendTimeNs, boolean wasQueueEmpty);
 
+    /** Precedes each {@link #onPollEnd} at which the station may still hold events from {@code completeTimeNs} on, which the reply has overtaken. */
+    default void onEventBacklog(long completeTimeNs) {}
+
     /** The driver has discarded the outstanding polls. */
     void onEventLoss(GapCause cause);
 

@@ -49,6 +49,7 @@ final class DataTransfer {
     private final LongUnaryOperator toStationClockMs;
     private final OutstationListener listener;
     private final IdleDetector idleDetector;
+    private final BacklogEstimator backlog;
     private final StartBarrier startBarrier;
 
     /** The unterminated interrogation of another master that replaced no poll. */
@@ -90,7 +91,9 @@ final class DataTransfer {
             LongUnaryOperator toStationClockMs,
             StartBarrier startBarrier,
             IdleDetector idleDetector,
+            BacklogEstimator backlog,
             OutstationListener listener) {
+        this.backlog = backlog;
         this.idleDetector = idleDetector;
         this.listener = listener;
         this.startBarrier = startBarrier;
@@ -475,7 +478,12 @@ final class DataTransfer {
                         commonAddress,
                         toStationClockMs.applyAsLong(sendTimeNs),
                         toStationClockMs.applyAsLong(loop.getMonotonicTimeNs()));
-        listStations(commonAddress)
-                .forEach(station -> station.finishPoll(commonAddress, sendTimeNs, idleDetector.wasIdleAt(sendTimeNs)));
+        Long completeTimeNs = backlog.estimateCompleteTimeNs(sendTimeNs, loop.getMonotonicTimeNs());
+        for (PolledStation station : listStations(commonAddress)) {
+            if (completeTimeNs != null) {
+                station.getListener().onEventBacklog(completeTimeNs);
+            }
+            station.finishPoll(commonAddress, sendTimeNs, completeTimeNs == null && idleDetector.wasIdleAt(sendTimeNs));
+        }
     }
 }

@@ -49,6 +49,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final StartBarrier startBarrier;
     private final DataTransfer transfer;
     private final IdleDetector idleDetector;
+    private final BacklogEstimator backlog;
 
     /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
     private ClusterView cluster;
@@ -77,8 +78,10 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
         startBarrier = new StartBarrier(link, hadSurplusResponse);
         idleDetector = new IdleDetector(clockOriginNs);
-        transfer =
-                new DataTransfer(this, driver, loop, this::toStationClockMs, startBarrier, idleDetector, interpreter);
+        backlog = new BacklogEstimator(
+                () -> createTimeTag(outstation.getSettings().getZone()), outstation.getLinkParameters(), clockOriginNs);
+        transfer = new DataTransfer(
+                this, driver, loop, this::toStationClockMs, startBarrier, idleDetector, backlog, interpreter);
         link.limitAcknowledgement(0);
     }
 
@@ -329,9 +332,12 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private boolean acceptAsdu(byte[] asduBytes, long nowNs) {
         Asdu asdu = AsduCodec.decodeAsdu(asduBytes);
         int cause = AsduCodec.readCause(asduBytes);
-        idleDetector.recordActivity(
-                Cause.isEvent(cause) && cause != Cause.ACTIVATION_CONFIRMATION && cause != Cause.ACTIVATION_TERMINATION,
-                nowNs);
+        boolean isEvent =
+                Cause.isEvent(cause) && cause != Cause.ACTIVATION_CONFIRMATION && cause != Cause.ACTIVATION_TERMINATION;
+        idleDetector.recordActivity(isEvent, nowNs);
+        if (isEvent && (asdu == null || asdu.type().isProcessValue())) {
+            backlog.recordEvent(asdu, nowNs);
+        }
         boolean isOwnReply = Cause.isInterrogated(cause)
                 && transfer.acceptReplyHeader(AsduCodec.readCommonAddress(asduBytes), cause, nowNs);
         if (asdu == null) {

@@ -62,6 +62,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private long quarantineEndNs;
     private long lastPollStationClockMs;
     private boolean hasReadings;
+    private @Nullable Long eventsCompleteNs;
     private List<String> reportedPendingDevices = List.of();
     private List<String> alarmPoints = List.of();
 
@@ -273,6 +274,11 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     }
 
     @Override
+    public void onEventBacklog(long completeTimeNs) {
+        eventsCompleteNs = completeTimeNs;
+    }
+
+    @Override
     public void onPollEnd(int pollGroup, long sendTimeNs, boolean wasQueueEmpty) {
         long nowNs = loop.getMonotonicTimeNs();
         watermark.recordPoll(pollGroup, sendTimeNs);
@@ -292,8 +298,9 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
             if (isOutdated) {
                 requestSnapshot();
             }
-            stream.setMark(freshAtNs, hasReadings);
+            stream.setMark(freshAtNs, hasReadings, eventsCompleteNs);
         }
+        eventsCompleteNs = null;
         if (!stream.isEnded()) {
             updateAlarms(nowNs);
         }
@@ -409,7 +416,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
                 cause,
                 TimeUnit.NANOSECONDS.toMillis(Math.max(0, fenceNs - gapNs)),
                 TimeUnit.NANOSECONDS.toMillis(cacheAgeNs)));
-        stream.setMark(gapNs, false);
+        stream.setMark(gapNs, false, null);
     }
 
     private void endStream(StreamRecord.Content lastRecord) {

@@ -2,6 +2,7 @@ package io.interlock.gateway.owner;
 
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.gateway.driver.StationConnection;
+import org.jspecify.annotations.Nullable;
 
 /** The records and marks of one station on one connection. It discards those that follow its last record. */
 final class RecordStream {
@@ -59,10 +60,15 @@ final class RecordStream {
                 }));
     }
 
-    void setMark(long freshAtNs, boolean hasReadings) {
+    void setMark(long freshAtNs, boolean hasReadings, @Nullable Long eventsCompleteNs) {
         if (isGranted && !isEnded) {
             writer.setMark(
-                    station, connection.getEpoch(), freshAtNs, connection.toStationClockMs(freshAtNs), hasReadings);
+                    station,
+                    connection.getEpoch(),
+                    freshAtNs,
+                    connection.toStationClockMs(freshAtNs),
+                    hasReadings,
+                    eventsCompleteNs);
         }
     }
 

@@ -144,7 +144,8 @@ final class StreamUploader {
                                 clock.toLogTimeMs(mark.freshAtNs()),
                                 mark.stationClockMs(),
                                 clock.getLatestLogTimeMs()),
-                        mark.hasReadings()))
+                        mark.hasReadings(),
+                        mark.eventsCompleteNs() == null ? null : clock.toLogTimeMs(mark.eventsCompleteNs())))
                 .toList();
         sendUpload(clock, new Upload(batch, nowNs, false), marks);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the records of all streams of one gateway process, and keeps them until they are committed. A record is
@@ -41,6 +42,7 @@ final class StreamWriter {
             long freshAtNs,
             long stationClockMs,
             boolean hasReadings,
+            @Nullable Long eventsCompleteNs,
             long recordCount) {}
 
     StreamWriter(long runId) {
@@ -54,9 +56,17 @@ final class StreamWriter {
         return getRecordCount();
     }
 
-    synchronized void setMark(String station, long streamId, long freshAtNs, long stationClockMs, boolean hasReadings) {
+    synchronized void setMark(
+            String station,
+            long streamId,
+            long freshAtNs,
+            long stationClockMs,
+            boolean hasReadings,
+            @Nullable Long eventsCompleteNs) {
         marksByStation.put(
-                station, new PendingMark(station, streamId, freshAtNs, stationClockMs, hasReadings, getRecordCount()));
+                station,
+                new PendingMark(
+                        station, streamId, freshAtNs, stationClockMs, hasReadings, eventsCompleteNs, getRecordCount()));
         stationsWithUnsentMark.add(station);
     }
 

@@ -3,6 +3,7 @@ package io.interlock.core.api.telemetry;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records of one gateway process, which numbers those of all its streams together.
@@ -20,8 +21,19 @@ public record StreamBatch(long runId, long firstIndex, List<StreamRecord> record
 
     /**
      * The watermark of one stream. Without {@code hasReadings} the station is in quarantine, and it only relates the two clocks.
+     *
+     * @param eventsLogTimeMs from when on the station may still hold events that its replies have overtaken; null without a backlog
      */
-    public record Mark(String station, long streamId, Watermark watermark, boolean hasReadings) {}
+    public record Mark(
+            String station,
+            long streamId,
+            Watermark watermark,
+            boolean hasReadings,
+            @Nullable Long eventsLogTimeMs) {
+        public Mark(String station, long streamId, Watermark watermark, boolean hasReadings) {
+            this(station, streamId, watermark, hasReadings, null);
+        }
+    }
 
     /** Returns the index that follows the last record. */
     public long computeEndIndex() {

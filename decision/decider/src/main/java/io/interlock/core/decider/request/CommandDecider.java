@@ -267,7 +267,7 @@ public final class CommandDecider {
     private List<Reason> checkSectionVersions(PermitRecord record, Command command) {
         int section = checker.findChangedSection(record);
         if (section == IdIndex.ABSENT) {
-            return List.of();
+            return new EventBacklogCheck(state, checker, context.logTimeMs()).checkDispatch(record, command);
         }
         ReasonClause finding = new ChangeExplainer(state, record.permit().networkVersion(), context.logTimeMs())
                 .describeChange(section);

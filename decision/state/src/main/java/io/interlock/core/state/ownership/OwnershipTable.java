@@ -22,6 +22,7 @@ public final class OwnershipTable {
     private PSortedMap<String, StationOwner> ownersByStation = TreePMap.empty();
     private PSortedMap<Long, RunCursor> cursorsByRun = TreePMap.empty();
     private PSortedMap<String, SwitchEvents> eventsByDevice = TreePMap.empty();
+    private PSortedMap<String, Long> backlogStartsMsByStation = TreePMap.empty();
     private RelayTable relayTable;
     private @Nullable RestoreWindow restoreWindow;
 
@@ -34,12 +35,14 @@ public final class OwnershipTable {
             List<RunCursor> cursors,
             List<SwitchEvents> events,
             RelayTable.@Nullable Snapshot relays,
-            @Nullable RestoreWindow restoreWindow) {}
+            @Nullable RestoreWindow restoreWindow,
+            Map<String, Long> backlogStartsMsByStation) {}
 
     public OwnershipTable(@Nullable Snapshot snapshot) {
         relayTable = new RelayTable(snapshot == null ? null : snapshot.relays());
         if (snapshot != null) {
             restoreWindow = snapshot.restoreWindow();
+            backlogStartsMsByStation = TreePMap.from(snapshot.backlogStartsMsByStation());
             snapshot.owners().forEach(this::storeOwner);
             snapshot.cursors().forEach(this::storeCursor);
             snapshot.events().forEach(this::storeEvents);
@@ -53,6 +56,7 @@ public final class OwnershipTable {
         copy.eventsByDevice = eventsByDevice;
         copy.relayTable = relayTable.copy();
         copy.restoreWindow = restoreWindow;
+        copy.backlogStartsMsByStation = backlogStartsMsByStation;
         return copy;
     }
 
@@ -70,7 +74,8 @@ public final class OwnershipTable {
                         List.copyOf(cursorsByRun.values()),
                         List.copyOf(eventsByDevice.values()),
                         relays,
-                        restoreWindow);
+                        restoreWindow,
+                        backlogStartsMsByStation);
     }
 
     public RelayTable getRelayTable() {
@@ -79,6 +84,17 @@ public final class OwnershipTable {
 
     public @Nullable StationOwner findOwner(String station) {
         return ownersByStation.get(station);
+    }
+
+    /** Returns, for the owned stations that have a backlog, the log time from which on their events may still be queued. */
+    public Map<String, Long> getBacklogStartsMs() {
+        return backlogStartsMsByStation;
+    }
+
+    void storeBacklog(String station, @Nullable Long startMs) {
+        backlogStartsMsByStation = startMs == null
+                ? backlogStartsMsByStation.minus(station)
+                : backlogStartsMsByStation.plus(station, startMs);
     }
 
     public List<StationOwner> listOwners() {
@@ -122,7 +138,7 @@ public final class OwnershipTable {
     public void retainElements(GridModel model) {
         for (StationOwner owner : listOwners()) {
             if (model.getStations().findIndex(owner.station()) == IdIndex.ABSENT) {
-                ownersByStation = ownersByStation.minus(owner.station());
+                removeOwner(owner.station());
             } else if (!owner.contradictions().isEmpty()) {
                 storeOwner(owner.withContradictions(owner.contradictions().stream()
                         .filter(contradiction ->
@@ -151,6 +167,7 @@ public final class OwnershipTable {
 
     void removeOwner(String station) {
         ownersByStation = ownersByStation.minus(station);
+        storeBacklog(station, null);
     }
 
     void storeCursor(RunCursor cursor) {

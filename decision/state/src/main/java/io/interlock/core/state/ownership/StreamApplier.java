@@ -104,6 +104,7 @@ public final class StreamApplier {
             StationOwner owner = table.findOwner(mark.station());
             if (owner != null && owner.hasStream(gateway, runId, mark.streamId())) {
                 writer.applyWatermark(mark.station(), gateway, mark.watermark());
+                table.storeBacklog(mark.station(), mark.eventsLogTimeMs());
             }
         }
     }
