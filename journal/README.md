@@ -39,6 +39,7 @@ One file for each design decision, with the options that were tried, and one for
 - [The cost of a frame in the gateway](gateway-transport.md)
 - [IEC 60870-5-104](iec104.md)
 - [Collector and compiler settings](jvm-options.md)
+- [Thread priorities](thread-priorities.md)
 - [A leader takeover that waits only for round trips](leader-takeover.md)
 - [Local proofs](local-proofs.md)
 - [Local reads](local-reads.md)

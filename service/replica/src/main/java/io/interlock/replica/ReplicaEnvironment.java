@@ -21,7 +21,8 @@ import java.util.random.RandomGenerator;
  * @param gatewayLoop owns the sockets of the gateways
  * @param committedExecutor applies or archives committed entries, and runs the short queries of their state
  * @param encoderExecutor encodes the leader's entries and responses; it must run its tasks in order, one at a time
- * @param backgroundExecutor archives, encodes snapshots and compiles models
+ * @param backgroundExecutor archives, encodes snapshots and updates indexes
+ * @param modelExecutor compiles a proposed model and prepares its activation
  * @param queryExecutor runs the users' heavy queries
  * @param workerThreads check commands on the leader, and verify decisions on a follower; each must run its tasks in order, one at a time
  *
@@ -35,6 +36,7 @@ public record ReplicaEnvironment(
         Executor committedExecutor,
         Executor encoderExecutor,
         Executor backgroundExecutor,
+        Executor modelExecutor,
         Executor queryExecutor,
         List<Executor> workerThreads,
 

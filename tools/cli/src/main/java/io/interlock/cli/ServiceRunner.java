@@ -3,7 +3,7 @@ package io.interlock.cli;
 import io.interlock.archive.store.RocksDbLibrary;
 import io.interlock.cli.logging.LogQueue;
 import io.interlock.deployment.AotCache;
-import io.interlock.deployment.CompilerPriority;
+import io.interlock.deployment.ThreadPriorities;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.gateway.GatewayProcess;
 import io.interlock.protocol.codec.Json;
@@ -18,7 +18,7 @@ public final class ServiceRunner {
 
     /** Returns the exit status once the replica has failed. */
     public static int runReplica(Path configurationFile) {
-        CompilerPriority.lowerInBackground();
+        ThreadPriorities.lowerInBackground();
         RocksDbLibrary.startLoading();
         ReplicaProcess process = ReplicaProcess.start(Json.read(configurationFile, ReplicaConfiguration.class));
         addShutdownHook(process::close);
@@ -31,7 +31,7 @@ public final class ServiceRunner {
 
     /** Returns only if this thread is interrupted. */
     public static int runGateway(Path configurationFile) {
-        CompilerPriority.lowerInBackground();
+        ThreadPriorities.lowerInBackground();
         GatewayProcess process = GatewayProcess.start(GatewayConfiguration.readFile(configurationFile));
         addShutdownHook(process::handOverStations);
         AotCache.findConfigured().ifPresent(AotCache::createInBackground);

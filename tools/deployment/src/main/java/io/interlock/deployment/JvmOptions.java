@@ -55,7 +55,7 @@ final class JvmOptions {
 
     /**
      * With C1's default inlining limits, a restarted replica interprets for seconds behind the queue of the one C1
-     * thread. The threads exist from the start, so that {@link CompilerPriority} finds them all.
+     * thread. The threads exist from the start, so that none inherits a lower priority from {@link ThreadPriorities}.
      */
     private static final String COMPILER_OPTIONS = """
             -XX:-UseDynamicNumberOfCompilerThreads

@@ -75,7 +75,7 @@ public final class CommittedState implements Executor {
         backlog = new TaskBacklog(
                 environment.committedExecutor(),
                 error -> environment.fatalErrorHandler().accept("cannot apply the committed log", error));
-        activationPreparer = new ActivationPreparer(models, environment.backgroundExecutor());
+        activationPreparer = new ActivationPreparer(models, environment.modelExecutor());
         archiveWriter = new ArchiveWriter(environment.archive(), environment.history());
         unwrittenRecords = new RecordOverlay(archiveWriter);
     }

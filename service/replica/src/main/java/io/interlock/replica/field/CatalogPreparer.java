@@ -23,7 +23,7 @@ public final class CatalogPreparer implements CommitListener {
                     context.settings().initialSettings(),
                     null);
             context.environment()
-                    .backgroundExecutor()
+                    .modelExecutor()
                     .execute(() -> active.prepareChanges(
                             proposed.hash(), context.environment().models().prepareModel(proposed)));
         }

@@ -161,7 +161,7 @@ public final class OperationExecutor {
             waiters.forEach(each -> each.accept(rejection));
         });
         if (isProposal) {
-            context.environment().backgroundExecutor().execute(() -> onEnd.accept(compileModel(model)));
+            context.environment().modelExecutor().execute(() -> onEnd.accept(compileModel(model)));
         } else {
             prepareContexts(model, PREPARATION_PASS_COUNT, () -> onEnd.accept(null));
         }
@@ -174,7 +174,7 @@ public final class OperationExecutor {
         var unused = CompletableFuture.runAsync(
                         () -> StateQueries.prepareContexts(
                                 context.committed().getAppliedVersion(), model, contextCount),
-                        context.environment().backgroundExecutor())
+                        context.environment().modelExecutor())
                 .whenComplete((ignored, error) -> {
                     if (passCount > 1 && error == null) {
                         prepareContexts(model, passCount - 1, onEnd);

@@ -104,6 +104,7 @@ public final class InMemoryCluster implements AutoCloseable {
                         Runnable::run,
                         loop,
                         loop,
+                        loop,
                         List.of(loop),
                         network,
                         createLog(id, network),

@@ -151,6 +151,7 @@ public final class SimulatedReplica {
                 process,
                 diskExecutor,
                 diskExecutor,
+                diskExecutor,
                 List.of(worker, worker, worker),
                 network,
                 new ObservedLog(process, log, observers),

@@ -53,8 +53,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -209,6 +209,7 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
         Executor encoderExecutor = createExecutor("log-encoder", 1);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
+        Executor modelExecutor = createExecutor("model", 1);
         Executor queryExecutor = createExecutor("query", QueryClass.countWorkers());
         int coreCount = Runtime.getRuntime().availableProcessors();
         List<Executor> workerThreads =
@@ -245,6 +246,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 committedExecutor,
                 encoderExecutor,
                 backgroundExecutor,
+                modelExecutor,
                 queryExecutor,
                 workerThreads,
                 network,
@@ -279,9 +281,15 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** The queue has no limit of its own, because each user of an executor bounds its pending tasks. */
     private Executor createExecutor(String threadName, int threadCount) {
-        ExecutorService executor = Executors.newFixedThreadPool(
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
+                threadCount,
+                0,
+                SECONDS,
+                new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name(threadName + "-", 1).factory());
+        // A thread that a task's submitter starts would inherit that thread's scheduling priority.
+        executor.prestartAllCoreThreads();
         resources.add(() -> {
             executor.shutdown();
             executor.awaitTermination(SHUTDOWN_STEP_TIMEOUT_SECONDS, SECONDS);

@@ -20,7 +20,7 @@ public final class CompiledModel {
     private final EquipmentIndex equipment;
 
     private volatile @Nullable ModelFingerprints fingerprints;
-    private volatile @Nullable ModelMigration migration;
+    private @Nullable ModelMigration migration;
 
     private record ModelFingerprints(Fingerprints points, Fingerprints sections) {}
 
@@ -60,14 +60,12 @@ public final class CompiledModel {
         return other.getFingerprints().sections.indices.get(getFingerprints().sections.values[section]);
     }
 
-    /** Computes what replacing {@code previous} needs, unless it is cached. Thread-safe. */
-    public ModelMigration getMigration(CompiledModel previous) {
-        ModelMigration cached = migration;
-        if (cached == null || !cached.startsFrom(previous)) {
-            cached = new ModelMigration(previous, this);
-            migration = cached;
+    /** Computes what replacing {@code previous} needs, unless it is cached. A second thread waits for the first one's result. */
+    public synchronized ModelMigration getMigration(CompiledModel previous) {
+        if (migration == null || !migration.startsFrom(previous)) {
+            migration = new ModelMigration(previous, this);
         }
-        return cached;
+        return migration;
     }
 
     private ModelFingerprints getFingerprints() {

@@ -23,6 +23,9 @@ import io.interlock.server.http.routing.Route.Access;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -35,6 +38,15 @@ final class ModelRoutes {
     private static final int MAX_BODY_BYTES = Math.min(256 << 20, MAX_MODEL_BYTES);
 
     private final RouteContext context;
+
+    /** Has one thread, so that only one upload at a time is expanded in memory. */
+    private final UploadParser uploads = new UploadParser(new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("model-upload").daemon().factory()));
 
     ModelRoutes(RouteContext context) {
         this.context = context;
@@ -86,7 +98,7 @@ final class ModelRoutes {
         String justification = exchange.getParameter("justification");
         return context.service()
                 .queryState(exchange.getUser().name(), Consistency.RECENT, InterlockState::getModels)
-                .thenCompose(models -> context.uploads().parseBody(exchange, () -> encodeAndCompile(exchange, models)))
+                .thenCompose(models -> uploads.parseBody(exchange, () -> encodeAndCompile(exchange, models)))
                 .thenCompose(model -> context.submitRequest(
                         exchange,
                         new Request.ProposeModel(
@@ -97,10 +109,10 @@ final class ModelRoutes {
     }
 
     /**
-     * Synchronized, so that only one upload at a time is expanded in memory. Compiling validates the model before any of it is
+     * Compiling validates the model before any of it is
      * logged, and {@code models} keeps the result for the proposal.
      */
-    private synchronized EncodedModel encodeAndCompile(Exchange exchange, ModelCache models) {
+    private static EncodedModel encodeAndCompile(Exchange exchange, ModelCache models) {
         EncodedModel model =
                 ModelCodec.encodeModel(Json.read(exchange.expandBody(MAX_MODEL_BYTES), ModelDefinition.class));
         var unused = models.prepareModel(model);
