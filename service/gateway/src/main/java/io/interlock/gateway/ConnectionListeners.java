@@ -1,15 +1,19 @@
 package io.interlock.gateway;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.activation.ActivationClient;
 import io.interlock.gateway.activation.PeerGateways;
+import io.interlock.gateway.driver.DialedOutstation;
+import io.interlock.gateway.driver.DialedStation;
+import io.interlock.gateway.driver.DialingDriver;
 import io.interlock.gateway.driver.DriverContext;
-import io.interlock.gateway.iec104.ConfiguredStation;
-import io.interlock.gateway.iec104.ConnectionListener;
-import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.driver.DriverEnvironment;
+import io.interlock.gateway.driver.OutstationContext;
+import io.interlock.gateway.driver.ProxySettings;
+import io.interlock.gateway.driver.StationDriver;
+import io.interlock.gateway.iec104.AsduObserver;
+import io.interlock.gateway.iec104.Iec104SessionFactory;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.metrics.ProxyMetrics;
 import io.interlock.gateway.owner.OwnerPath;
@@ -19,82 +23,94 @@ import io.interlock.gateway.relay.BacklogClient;
 import io.interlock.gateway.relay.ProxyClient;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.Uplink;
-import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each outstation the activation agent and the SCADA proxy that its settings call for. */
-final class ConnectionListeners implements ConnectionListener.Factory, Cancellable {
+/** Gives each outstation its ownership agent, its activation agent, and the SCADA proxy that its settings call for. */
+final class ConnectionListeners implements Cancellable {
     private final Gateway.Environment environment;
+    private final DriverEnvironment driverEnvironment;
+    private final Uplink uplink;
+    private final DiagnosisReporter diagnoses;
     private final ActivationClient activationClient;
     private final OwnerPath ownerPath;
     private final List<Cancellable> serverSockets = new ArrayList<>();
-    private ScadaProxy.@Nullable Environment proxyEnvironment;
+    private @Nullable BacklogClient backlogs;
+
+    /** The listeners of one outstation that no protocol changes. */
+    private record Agents(OutstationContext context, OwnershipAgent ownership, ActivationAgent activation) {}
 
     ConnectionListeners(
-            Iec104Configuration configuration,
             Gateway.Environment environment,
+            long interrogationIntervalNs,
             Uplink uplink,
             DiagnosisReporter diagnoses,
             PeerGateways peers,
             OwnerPath ownerPath) {
         this.ownerPath = ownerPath;
         this.environment = environment;
-        Iec104Configuration.Proxy settings = configuration.proxy();
-        if (settings != null) {
-            ProxyClient client = new ProxyClient(
-                    uplink, diagnoses, settings.user(), environment.random().nextLong());
-            uplink.addListener(client);
-            BacklogClient backlogs = new BacklogClient(uplink);
-            uplink.addListener(backlogs);
-            proxyEnvironment = new ScadaProxy.Environment(
-                    settings, client, backlogs, ProxyMetrics.register(environment.registry()), environment.random());
-        }
+        this.uplink = uplink;
+        this.diagnoses = diagnoses;
+        driverEnvironment = new DriverEnvironment(
+                environment.network(),
+                environment.plainNetwork(),
+                interrogationIntervalNs,
+                environment.random(),
+                environment.wallClock());
         activationClient = new ActivationClient(uplink, peers);
         uplink.addListener(activationClient);
     }
 
-    @Override
-    public ConnectionListener.Listeners createListeners(Outstation outstation, DriverContext context, EventLoop loop) {
-
-        LinkParameters link = outstation.getLinkParameters();
-        OwnershipAgent agent = ownerPath.createAgent(
-                outstation.stations().stream()
-                        .map(ConfiguredStation::createLayout)
-                        .toList(),
-                new OwnershipAgent.LinkTimeouts(
-                        SECONDS.toNanos(link.t1Seconds()),
-                        SECONDS.toNanos(link.t3Seconds()),
-                        SECONDS.toNanos(link.t2Seconds()),
-                        link.w() > 1),
-                context,
-                loop);
-        return new ConnectionListener.Listeners(createController(outstation, agent, loop), agent);
+    StationDriver createIec104Driver(List<Outstation> outstations, @Nullable ProxySettings proxySettings) {
+        ScadaProxy.Environment proxyEnvironment = proxySettings == null ? null : createProxyEnvironment(proxySettings);
+        return new DialingDriver<>(outstations, driverEnvironment, (outstation, context, loop) -> {
+            Agents agents = createAgents(outstation, context, loop);
+            if (outstation.listProxyAddresses().isEmpty()) {
+                return new Iec104SessionFactory(agents.context(), outstation, agents.activation(), AsduObserver.NONE);
+            }
+            if (proxyEnvironment == null) {
+                throw new InvalidInputException("station '"
+                        + outstation.getSettings().station() + "' has a proxyAddress, which needs iec104.proxy");
+            }
+            ScadaProxy proxy =
+                    new ScadaProxy(proxyEnvironment, loop, outstation, agents.activation(), agents.ownership());
+            serverSockets.addAll(proxy.startListening(
+                    proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
+            return new Iec104SessionFactory(agents.context(), outstation, proxy, proxy);
+        });
     }
 
-    private ConnectionListener createController(Outstation outstation, OwnershipAgent ownership, EventLoop loop) {
-        boolean isProxied = !outstation.listProxyAddresses().isEmpty();
-        ActivationAgent agent = new ActivationAgent(
-                loop,
-                activationClient,
-                outstation.listStationIds(),
-                isProxied,
-                outstation.getSettings().usesSingleActiveConnection(),
-                ownership);
-        if (!isProxied) {
-            return agent;
+    private ScadaProxy.Environment createProxyEnvironment(ProxySettings settings) {
+        ProxyClient client = new ProxyClient(
+                uplink, diagnoses, settings.user(), environment.random().nextLong());
+        uplink.addListener(client);
+        if (backlogs == null) {
+            backlogs = new BacklogClient(uplink);
+            uplink.addListener(backlogs);
         }
-        if (proxyEnvironment == null) {
-            throw new InvalidInputException("station '"
-                    + outstation.getSettings().station() + "' has a proxyAddress, which needs iec104.proxy");
-        }
-        ScadaProxy proxy = new ScadaProxy(proxyEnvironment, loop, outstation, agent, ownership);
-        serverSockets.addAll(proxy.startListening(
-                proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
-        return proxy;
+        return new ScadaProxy.Environment(
+                settings, client, backlogs, ProxyMetrics.register(environment.registry()), environment.random());
+    }
+
+    private Agents createAgents(DialedOutstation outstation, DriverContext context, EventLoop loop) {
+        OwnershipAgent ownership = ownerPath.createAgent(
+                outstation.stations().stream().map(DialedStation::createLayout).toList(),
+                outstation.getLinkTimeouts(),
+                context,
+                loop);
+        return new Agents(
+                new OutstationContext(context, driverEnvironment, loop, outstation, ownership),
+                ownership,
+                new ActivationAgent(
+                        loop,
+                        activationClient,
+                        outstation.listStationIds(),
+                        !outstation.listProxyAddresses().isEmpty(),
+                        outstation.getSettings().usesSingleActiveConnection(),
+                        ownership));
     }
 
     @Override

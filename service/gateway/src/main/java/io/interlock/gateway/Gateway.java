@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
+import io.interlock.gateway.driver.StationSetups;
 import io.interlock.gateway.iec104.Iec104Configuration;
-import io.interlock.gateway.iec104.Iec104Driver;
 import io.interlock.gateway.iec104.Outstation;
-import io.interlock.gateway.iec104.StationSetups;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.gateway.stationlink.StationLinkDriver;
@@ -138,15 +137,11 @@ public final class Gateway implements AutoCloseable {
                 tuning.getProbeIntervalNs(),
                 peers::createHandler));
         if (configuration.iec104() != null) {
-            drivers.add(createIec104Driver(
-                    requireNonNull(path),
-                    configuration.iec104(),
-                    outstations,
-                    tuning,
-                    environment,
-                    uplink,
-                    diagnoses,
-                    peers));
+            ConnectionListeners listeners = new ConnectionListeners(
+                    environment, tuning.getInterrogationIntervalNs(), uplink, diagnoses, peers, requireNonNull(path));
+            components.add(listeners);
+            drivers.add(listeners.createIec104Driver(
+                    outstations, configuration.iec104().proxy()));
         }
         return drivers;
     }
@@ -164,28 +159,6 @@ public final class Gateway implements AutoCloseable {
         components.add(path);
         ownerPath = path;
         return path;
-    }
-
-    private StationDriver createIec104Driver(
-            OwnerPath path,
-            Iec104Configuration configuration,
-            List<Outstation> outstations,
-            GatewayConfiguration.Tuning tuning,
-            Environment environment,
-            Uplink uplink,
-            DiagnosisReporter diagnoses,
-            PeerGateways peers) {
-        ConnectionListeners listeners =
-                new ConnectionListeners(configuration, environment, uplink, diagnoses, peers, path);
-        components.add(listeners);
-        return new Iec104Driver(
-                outstations,
-                environment.network(),
-                environment.plainNetwork(),
-                tuning.getInterrogationIntervalNs(),
-                environment.random(),
-                environment.wallClock(),
-                listeners);
     }
 
     /** As {@link OwnerPath#advanceHandover}. It returns true at once without IEC 104 stations. */

@@ -1,7 +1,7 @@
 package io.interlock.gateway;
 
 import static io.interlock.core.Ranges.checkNumber;
-import static io.interlock.gateway.iec104.Iec104Station.checkAddress;
+import static io.interlock.gateway.driver.StationSettings.checkAddress;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.iec104.Iec104Configuration;

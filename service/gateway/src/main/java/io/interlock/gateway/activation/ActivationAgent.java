@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.telemetry.OperatingTimes;
-import io.interlock.gateway.iec104.ConnectionListener;
-import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.gateway.driver.ConnectionController;
+import io.interlock.gateway.driver.ControlledConnection;
 import io.interlock.gateway.owner.OwnershipAgent;
 import io.interlock.protocol.gateway.ConnectionState.Phase;
 import io.interlock.transport.Cancellable;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the connection to one outstation in standby until it is activated. Runs on that connection's event loop. */
-public final class ActivationAgent implements ConnectionListener {
+public final class ActivationAgent implements ConnectionController<ControlledConnection> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ActivationAgent.class);
 
     /** Exceeds the longest interrogation interval. */
@@ -40,12 +40,12 @@ public final class ActivationAgent implements ConnectionListener {
     private final OwnershipAgent ownership;
     private final DialSuspension suspension;
     private boolean isSuspensionReported;
-    private @Nullable StationChannel channel;
+    private @Nullable ControlledConnection channel;
     private Phase phase = Phase.DOWN;
     private Cancellable silenceTimer = () -> {};
     private long connectionEpoch;
     private long startNs;
-    private long lastAsduNs;
+    private long lastDataNs;
     private long lastLeaderlessActivationNs;
 
     /** {@code isEvictable} is true if the STARTDT of another master can end the connection. */
@@ -128,7 +128,7 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     @Override
-    public void onConnect(StationChannel newChannel) {
+    public void onConnect(ControlledConnection newChannel) {
         suspension.recordConnection();
         channel = newChannel;
         connectionEpoch = newChannel.getEpoch();
@@ -139,7 +139,7 @@ public final class ActivationAgent implements ConnectionListener {
     @Override
     public void onStart() {
         startNs = loop.getMonotonicTimeNs();
-        lastAsduNs = startNs;
+        lastDataNs = startNs;
         silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL_NS, () -> {
             checkSilence();
             closeIfReplaced();
@@ -148,8 +148,8 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     @Override
-    public void onAsdu(byte[] asdu, boolean isOwnResponse) {
-        lastAsduNs = loop.getMonotonicTimeNs();
+    public void onData() {
+        lastDataNs = loop.getMonotonicTimeNs();
         if (phase == Phase.SILENT) {
             setPhase(Phase.ACTIVE);
         }
@@ -192,8 +192,8 @@ public final class ActivationAgent implements ConnectionListener {
     private void checkSilence() {
         if (channel != null
                 && (channel.isAcknowledgementDue() || channel.isAwaitingCatalog() || channel.isAwaitingRepetitions())) {
-            lastAsduNs = loop.getMonotonicTimeNs();
-        } else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
+            lastDataNs = loop.getMonotonicTimeNs();
+        } else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastDataNs > SILENCE_TIMEOUT_NS) {
             setPhase(Phase.SILENT);
         }
     }

@@ -1,14 +1,21 @@
 package io.interlock.gateway.iec104;
 
+import io.interlock.gateway.driver.DialedStation;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.iec104.pointlist.PointListCsv;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a station and its rows of the point list. */
-public record ConfiguredStation(Iec104Station settings, List<PointAddress> points) {
-    public String getId() {
-        return settings.station();
+public record ConfiguredStation(Iec104Station settings, List<PointAddress> points) implements DialedStation {
+    @Override
+    public Map<String, String> formatRows() {
+        Map<String, String> rows = new HashMap<>();
+        points.forEach(point -> rows.put(point.point(), PointListCsv.formatRow(getId(), point)));
+        return rows;
     }
 
     /** Returns the rows of the switches and sensors, in the order of {@link #createLayout}. */
@@ -17,6 +24,7 @@ public record ConfiguredStation(Iec104Station settings, List<PointAddress> point
     }
 
     /** Each common address is a poll group. */
+    @Override
     public PointLayout createLayout() {
         return new PointLayout(
                 getId(),

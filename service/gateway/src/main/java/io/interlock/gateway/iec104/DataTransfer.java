@@ -9,7 +9,9 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.StreamRecord.GapCause;
 import io.interlock.gateway.driver.CommandResponse;
+import io.interlock.gateway.driver.DriverEnvironment;
 import io.interlock.gateway.driver.OutstationListener;
+import io.interlock.gateway.driver.PollSchedule;
 import io.interlock.gateway.driver.StationListener;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
@@ -44,7 +46,7 @@ final class DataTransfer {
     private final List<OverflowSignal> overflowSignals = new ArrayList<>();
     private final Map<String, StationClockSetter> clockSetters = new LinkedHashMap<>();
     private final RequestSender sender;
-    private final Iec104Driver driver;
+    private final DriverEnvironment driver;
     private final EventLoop loop;
     private final LongUnaryOperator toStationClockMs;
     private final OutstationListener listener;
@@ -86,7 +88,7 @@ final class DataTransfer {
 
     DataTransfer(
             RequestSender sender,
-            Iec104Driver driver,
+            DriverEnvironment driver,
             EventLoop loop,
             LongUnaryOperator toStationClockMs,
             StartBarrier startBarrier,
@@ -456,14 +458,12 @@ final class DataTransfer {
     }
 
     private Poller createPoller(int commonAddress, Iec104Station settings, long nowNs) {
-        long intervalNs = settings.interrogationIntervalMs() == null
-                ? driver.interrogationIntervalNs()
-                : MILLISECONDS.toNanos(settings.interrogationIntervalMs());
+        long intervalNs = settings.getInterrogationIntervalNs(driver.interrogationIntervalNs());
         Poller poller = new Poller(
                 sender,
                 commonAddress,
                 settings,
-                new PollSchedule(sender, driver.random(), intervalNs, nowNs),
+                new PollSchedule(sender::scheduleTimer, driver.random(), intervalNs, nowNs),
                 driver.random(),
                 sendTimeNs -> applyPoll(commonAddress, sendTimeNs),
                 nowNs);

@@ -1,18 +1,12 @@
 package io.interlock.gateway.iec104;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.FieldCommand;
-import io.interlock.gateway.driver.DriverContext;
-import io.interlock.gateway.driver.DriverSession;
-import io.interlock.gateway.driver.OutstationListener;
-import io.interlock.gateway.driver.StationConnection;
-import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.driver.ConnectionController;
+import io.interlock.gateway.driver.OutstationContext;
+import io.interlock.gateway.driver.OutstationSession;
+import io.interlock.gateway.driver.StationListener;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
@@ -23,7 +17,6 @@ import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.transport.Connection;
-import io.interlock.transport.EventLoop;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -31,69 +24,45 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The controlling end of one IEC 104 connection, which serves all stations of an {@link Outstation}. They have no epoch,
- * event numbers or monotonic clock, so the connection supplies them.
+ * The controlling end of one IEC 104 connection, which serves all stations of an {@link Outstation}.
  */
-final class Iec104Connection extends DriverSession implements RequestSender, StationChannel, StationConnection {
-    private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
-    private static final long START_PROBLEM_DELAY_NS = SECONDS.toNanos(2);
-
-    private final Iec104Driver driver;
+final class Iec104Connection extends OutstationSession implements RequestSender, StationChannel {
     private final Outstation outstation;
-    private final OutstationListener interpreter;
-    private final ConnectionListener listener;
-
-    private final long epoch;
-    private final long clockOriginNs;
+    private final ConnectionController<? super StationChannel> controller;
+    private final AsduObserver observer;
     private final LinkLayer link;
     private final StartBarrier startBarrier;
     private final DataTransfer transfer;
     private final IdleDetector idleDetector;
     private final BacklogEstimator backlog;
 
-    /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
-    private ClusterView cluster;
-
-    private @Nullable Long startRequestTimeNs;
-    private boolean isListening;
     private @Nullable Runnable linkTestEnd;
 
     Iec104Connection(
-            DriverContext context,
-            EventLoop loop,
-            Iec104Driver driver,
+            OutstationContext shared,
             Outstation outstation,
-            OutstationListener interpreter,
-            ConnectionListener listener,
+            ConnectionController<? super StationChannel> controller,
+            AsduObserver observer,
             boolean hadSurplusResponse) {
-        super(context, loop, TIMER_INTERVAL_NS);
-        this.driver = driver;
+        super(shared, controller);
         this.outstation = outstation;
-        this.interpreter = interpreter;
-        this.listener = listener;
-        cluster = context.cluster().get();
-        epoch = driver.random().nextLong();
-        clockOriginNs = loop.getMonotonicTimeNs();
-        link = new LinkLayer(
-                LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
+        this.controller = controller;
+        this.observer = observer;
+        long nowNs = loop.getMonotonicTimeNs();
+        link = new LinkLayer(LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, nowNs);
         startBarrier = new StartBarrier(link, hadSurplusResponse);
-        idleDetector = new IdleDetector(clockOriginNs);
+        idleDetector = new IdleDetector(nowNs);
         backlog = new BacklogEstimator(
-                () -> createTimeTag(outstation.getSettings().getZone()), outstation.getLinkParameters(), clockOriginNs);
+                () -> createTimeTag(outstation.getSettings().getZone()), outstation.getLinkParameters(), nowNs);
         transfer = new DataTransfer(
-                this, driver, loop, this::toStationClockMs, startBarrier, idleDetector, backlog, interpreter);
+                this, environment, loop, this::toStationClockMs, startBarrier, idleDetector, backlog, interpreter);
         link.limitAcknowledgement(0);
-    }
-
-    @Override
-    protected String getStation() {
-        return String.join(", ", outstation.listStationIds());
     }
 
     @Override
     protected void handleOpen(Connection connection, long nowNs) {
         interpreter.onConnect(this);
-        listener.onConnect(this);
+        controller.onConnect(this);
     }
 
     @Override
@@ -109,13 +78,13 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
             transfer.sendDueRequests(nowNs);
             if (startBarrier.isOverdue(nowNs)) {
                 setProblem("the TESTFR after STARTDT is not confirmed; check the network");
-            } else if (isListening) {
+            } else if (isListening()) {
                 setProblem(null);
             } else if (startBarrier.isPassed()) {
                 transfer.checkPolls(nowNs);
             }
-        } else if (nowNs - requireNonNullElse(startRequestTimeNs, clockOriginNs) > START_PROBLEM_DELAY_NS) {
-            setProblem(startRequestTimeNs == null ? null : "STARTDT is not confirmed" + describeStartSettings());
+        } else {
+            checkStart("STARTDT is not confirmed", nowNs);
         }
     }
 
@@ -132,46 +101,24 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                 scheduleTimer(startBarrier.recordAsdu(nowNs));
             }
             boolean isOwnResponse = acceptAsdu(asduBytes, nowNs);
-            if (!isListening) {
-                listener.onAsdu(asduBytes, isOwnResponse);
+            if (!isListening()) {
+                controller.onData();
+                observer.onAsdu(asduBytes, isOwnResponse);
             }
             interpreter.onFrameEnd(nowNs);
         } else if (!wasStarted && link.isStarted()) {
             scheduleTimer(startBarrier.startWaiting(nowNs));
-            startStations(nowNs);
-            if (!isListening) {
-                listener.onStart();
-            }
+            confirmStart(nowNs);
         }
         transfer.sendDueRequests(loop.getMonotonicTimeNs());
     }
 
     @Override
-    protected void handleCommand(DeliverCommand delivery, long nowNs) {
+    protected void submitCommand(DeliverCommand delivery, long nowNs) {
         FieldCommand command = delivery.command();
-        // Any other command belongs to the other gateway's connection, or to one that has ended.
-        if (command.stationEpoch() == epoch && command.incarnation() == cluster.incarnation()) {
-            transfer.submitCommand(
-                    command,
-                    delivery.getOperatingTimeBoundMs(),
-                    delivery.isFromApi() ? null : listener.onCommand(command));
-            transfer.sendDueRequests(nowNs);
-        }
-    }
-
-    @Override
-    protected void handleClose(String reason, boolean isClosedByPeer) {
-        setProblem(
-                isClosedByPeer
-                        ? "the station closed the connection (" + reason + ")" + describeStartSettings()
-                        : reason);
-        listener.onClose(isClosedByPeer);
-        interpreter.onClose();
-    }
-
-    @Override
-    public boolean isAwaitingCatalog() {
-        return !cluster.hasCatalog();
+        transfer.submitCommand(
+                command, delivery.getOperatingTimeBoundMs(), delivery.isFromApi() ? null : observer.onCommand(command));
+        transfer.sendDueRequests(nowNs);
     }
 
     @Override
@@ -185,52 +132,12 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    public void startTransfer() {
-        boolean wasListening = isListening;
-        isListening = false;
-        transfer.setRequestsEnabled(true, loop.getMonotonicTimeNs());
-        sendStartRequest();
-        if (wasListening && link.isStarted()) {
-            runIfOpen(() -> {
-                outstation.listStationIds().forEach(transfer::removeStation);
-                startStations(loop.getMonotonicTimeNs());
-                listener.onStart();
-                sendDueRequests();
-            });
-        }
-    }
-
-    @Override
-    public void startListening() {
-        if (startRequestTimeNs == null) {
-            isListening = true;
-            transfer.setRequestsEnabled(false, loop.getMonotonicTimeNs());
-            sendStartRequest();
-        }
-    }
-
-    @Override
-    public boolean isListening() {
-        return isListening;
-    }
-
-    @Override
     public void testLink(LongConsumer roundTripListener) {
         if (!link.isTestOutstanding()) {
             long sendTimeNs = loop.getMonotonicTimeNs();
             linkTestEnd = () -> roundTripListener.accept(loop.getMonotonicTimeNs() - sendTimeNs);
             link.sendTestFrame(sendTimeNs);
         }
-    }
-
-    @Override
-    public long getEpoch() {
-        return epoch;
-    }
-
-    @Override
-    public long getStationClockMs() {
-        return toStationClockMs(loop.getMonotonicTimeNs());
     }
 
     @Override
@@ -244,23 +151,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    public long getIncarnation() {
-        return cluster.incarnation();
-    }
-
-    @Override
-    public DriverSession getSession() {
-        return this;
-    }
-
-    @Override
     public void sendDueRequests() {
         transfer.sendDueRequests(loop.getMonotonicTimeNs());
-    }
-
-    @Override
-    public void executeIfOpen(Runnable task) {
-        loop.execute(() -> runIfOpen(task));
     }
 
     @Override
@@ -312,20 +204,15 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public long createTimeTag(ZoneId zone) {
-        return TimeTag.encodeInstant(driver.wallClock().instant(), zone);
+        return TimeTag.encodeInstant(environment.wallClock().instant(), zone);
     }
 
     @Override
     public @Nullable Long decodeTimeTag(long timeTag, ZoneId zone) {
-        Instant now = driver.wallClock().instant();
+        Instant now = environment.wallClock().instant();
         return TimeTag.computeInterval(timeTag, TimeTag.encodeInstant(now, zone))
                 .map(age -> now.toEpochMilli() - age.toMillis())
                 .orElse(null);
-    }
-
-    @Override
-    public void scheduleTimer(long delayNs) {
-        loop.schedule(Math.max(delayNs, 0), () -> runIfOpen(this::sendDueRequests));
     }
 
     /** Returns true if the ASDU answers a request that the gateway originated. */
@@ -346,7 +233,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         }
         if (asdu.type().isProcessValue()) {
             countUpdates(asdu.objects().size());
-            if (!cluster.hasCatalog() && !asdu.isTest() && Cause.isEvent(cause)) {
+            if (isAwaitingCatalog() && !asdu.isTest() && Cause.isEvent(cause)) {
                 outstation.stations().forEach(station -> reportEarlyEvents(station, asdu));
             }
         }
@@ -374,74 +261,44 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         }
     }
 
-    private void sendStartRequest() {
-        if (startRequestTimeNs == null) {
-            startRequestTimeNs = loop.getMonotonicTimeNs();
-            link.startTransfer(startRequestTimeNs);
-        }
-    }
-
-    private void startStations(long nowNs) {
-        for (ConfiguredStation station : outstation.stations()) {
-            if (cluster.stations().containsKey(station.getId())) {
-                startStation(station, nowNs);
-            }
-        }
-    }
-
-    private void startStation(ConfiguredStation station, long nowNs) {
-        transfer.addStation(
-                station, interpreter.onStationStart(station.getId(), requireNonNull(startRequestTimeNs)), nowNs);
-    }
-
-    private void checkCluster(long nowNs) {
-        ClusterView latest = context.cluster().get();
-        if (!cluster.hasCatalog()) {
-            // The reply to the SCADA's interrogation would otherwise count for the first poll.
-            if (latest.hasCatalog() && !transfer.isRelayingInterrogation(nowNs)) {
-                cluster = latest;
-                if (link.isStarted()) {
-                    startStations(nowNs);
-                }
-            }
-            return;
-        }
-        if (latest.incarnation() != cluster.incarnation()) {
-            throw new InvalidInputException("the cluster has a new incarnation, which needs a new epoch");
-        }
-        if (outstation.listStationIds().stream().noneMatch(latest.stations()::containsKey)) {
-            throw new InvalidInputException("a model update removed every station of this connection");
-        }
-        cluster = latest;
-        for (ConfiguredStation configured : outstation.stations()) {
-            String station = configured.getId();
-            if (!latest.stations().containsKey(station)) {
-                transfer.removeStation(station);
-            } else if (link.isStarted() && !transfer.hasStation(station)) {
-                if (transfer.mayReceiveUntrackedReply(nowNs)) {
-                    throw new InvalidInputException(
-                            "a model update added station '" + station + "' during an interrogation of the SCADA");
-                }
-
-                startStation(configured, nowNs);
-            }
-        }
-    }
-
-    private String describeStartSettings() {
-        Iec104Station settings = outstation.getSettings();
-        return (settings.getProfile().hasListeningStandby()
-                        ? "; if it allows only one active connection, set singleActiveConnection"
-                        : "; another master may be active")
-                + (settings.plaintext() && !link.isStarted() ? "; if it requires TLS, remove plaintext" : "");
-    }
-
-    private void setProblem(@Nullable String problem) {
-        outstation.stations().forEach(station -> interpreter.onProblem(station.getId(), problem));
+    @Override
+    protected void sendStartRequest(long nowNs) {
+        link.startTransfer(nowNs);
     }
 
     @Override
-    public long toStationClockMs(long monotonicTimeNs) {
-        return NANOSECONDS.toMillis(monotonicTimeNs - clockOriginNs);
+    protected boolean isStarted() {
+        return link.isStarted();
+    }
+
+    @Override
+    protected void setRequestsEnabled(boolean isEnabled, long nowNs) {
+        transfer.setRequestsEnabled(isEnabled, nowNs);
+    }
+
+    /** The reply to the SCADA's interrogation would otherwise count for the first poll. */
+    @Override
+    protected boolean canAdoptCatalog(long nowNs) {
+        return !transfer.isRelayingInterrogation(nowNs);
+    }
+
+    @Override
+    protected boolean canAddStation(long nowNs) {
+        return !transfer.mayReceiveUntrackedReply(nowNs);
+    }
+
+    @Override
+    protected void addStation(int stationIndex, StationListener listener, long nowNs) {
+        transfer.addStation(outstation.stations().get(stationIndex), listener, nowNs);
+    }
+
+    @Override
+    protected boolean hasStation(String stationId) {
+        return transfer.hasStation(stationId);
+    }
+
+    @Override
+    protected void removeStation(String stationId) {
+        transfer.removeStation(stationId);
     }
 }

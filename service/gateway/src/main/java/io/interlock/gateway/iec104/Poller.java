@@ -2,10 +2,10 @@ package io.interlock.gateway.iec104;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.StationLink;
+import io.interlock.gateway.driver.PollSchedule;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * connection is trusted: a late one would otherwise count for a later request.
  */
 final class Poller {
-    /** Without any reply data. Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
-    private static final long TIMEOUT_NS = SECONDS.toNanos(8);
-
     /** After this much silence, a reply is diagnosed as unterminated instead of slow. */
     private static final long END_OF_REPLY_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
     private static final long MAX_AGE_NS = MILLISECONDS.toNanos(StationLink.MAX_AGE_MS);
+
+    private static final String SLOW_REPLY_REMEDY =
+            "set interrogationGroup to a group of only the listed points, set singleActiveConnection";
 
     private final RequestSender sender;
     private final int commonAddress;
@@ -189,7 +189,7 @@ final class Poller {
     }
 
     boolean isOverdue(long nowNs) {
-        return phase != Phase.IDLE && phase != Phase.READING && nowNs - timeoutStartNs > TIMEOUT_NS;
+        return phase != Phase.IDLE && phase != Phase.READING && nowNs - timeoutStartNs > PollSchedule.TIMEOUT_NS;
     }
 
     /** Call it when polls start on a connection that has only listened. */
@@ -385,7 +385,7 @@ final class Poller {
 
     private @Nullable String findProblem(long nowNs) {
         if (isResponsive(nowNs)) {
-            return schedule.isTooSlow() ? schedule.describeSlowReply() : null;
+            return schedule.isTooSlow() ? schedule.describeSlowReply(SLOW_REPLY_REMEDY) : null;
         }
         // On a slow link, one busy rejection between two replies is not the cause.
         if (rejection != null && (isRejectionRepeated || !schedule.isTooSlow())) {
@@ -401,7 +401,7 @@ final class Poller {
         if (schedule.isTooSlow()
                 || phase == Phase.READING
                 || (hasReply && nowNs - lastResponseNs <= END_OF_REPLY_TIMEOUT_NS)) {
-            return schedule.describeSlowReply();
+            return schedule.describeSlowReply(SLOW_REPLY_REMEDY);
         }
         return hasReply
                 ? "is not terminated; if the station omits ACTTERM, set interrogationTermination to false"

@@ -1,14 +1,9 @@
 package io.interlock.gateway.iec104;
 
-/** An open connection to an {@link Outstation}, as its {@link ConnectionListener} uses it on its event loop. */
-public interface StationChannel {
-    /** Sends STARTDT, unless it was sent before. */
-    void startTransfer();
+import io.interlock.gateway.driver.ControlledConnection;
 
-    long getEpoch();
-
-    /** Returns the clock of the command deadlines in this epoch. */
-    long getStationClockMs();
+/** An open connection to an {@link Outstation}, as its SCADA proxy uses it on its event loop. */
+public interface StationChannel extends ControlledConnection {
 
     /** Returns the number of sent ASDUs that occupy the window k. */
     int getUnacknowledgedCount();
@@ -32,15 +27,4 @@ public interface StationChannel {
 
     /** Returns true if a polled common address has not finished its reply to a relayed broadcast interrogation. */
     boolean isAwaitingBroadcastReply();
-
-    /** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
-    boolean isAcknowledgementDue();
-
-    /** Returns true if the connection sends no polls yet, because the gateway has no catalog. */
-    boolean isAwaitingCatalog();
-
-    /** Returns true if the connection sends no polls yet, because the outstation may still repeat old ASDUs, and is responsive. */
-    boolean isAwaitingRepetitions();
-
-    void close(String reason);
 }

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.LinkTimeouts;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;
@@ -100,10 +101,7 @@ public final class OwnerPath implements LeaderChannel.Listener, Cancellable {
 
     /** {@code stations} share one connection, whose event loop is {@code stationLoop}. */
     public OwnershipAgent createAgent(
-            List<PointLayout> stations,
-            OwnershipAgent.LinkTimeouts timeouts,
-            DriverContext context,
-            EventLoop stationLoop) {
+            List<PointLayout> stations, LinkTimeouts timeouts, DriverContext context, EventLoop stationLoop) {
         OwnershipAgent agent = new OwnershipAgent(this, stations, timeouts, context, stationLoop);
         stations.forEach(station -> agentsByStation.put(station.station(), agent));
         stations.forEach(station ->

@@ -11,6 +11,7 @@ import io.interlock.core.model.Position;
 import io.interlock.gateway.command.CommandTracker;
 import io.interlock.gateway.driver.CommandListener;
 import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.LinkTimeouts;
 import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.driver.OutstationListener;
 import io.interlock.gateway.driver.PointLayout;
@@ -74,17 +75,6 @@ public final class OwnershipAgent implements OutstationListener {
     private boolean needsGrant;
     private Runnable adoptionListener = () -> {};
     private final EarlyEvents earlyEvents = new EarlyEvents();
-
-    /**
-     * The timeouts of the protocol's link layer.
-     *
-     * @param peerTimeoutNs after which the outstation closes a connection that leaves a frame unacknowledged (t1)
-     * @param idleTimeoutNs after which it tests a silent connection (t3)
-     * @param acknowledgementTimeoutNs after which the driver would acknowledge a frame unasked (t2)
-     * @param mayWithholdFrame true if the outstation goes on sending while one frame is unacknowledged
-     */
-    public record LinkTimeouts(
-            long peerTimeoutNs, long idleTimeoutNs, long acknowledgementTimeoutNs, boolean mayWithholdFrame) {}
 
     OwnershipAgent(
             OwnerPath path, List<PointLayout> stations, LinkTimeouts timeouts, DriverContext context, EventLoop loop) {

@@ -1,5 +1,6 @@
 package io.interlock.gateway.owner;
 
+import io.interlock.gateway.driver.LinkTimeouts;
 import io.interlock.gateway.driver.StationProfile;
 import io.interlock.gateway.driver.StationProfile.EventQueue;
 import io.interlock.gateway.owner.OwnerPath.ReceivedGrant;
@@ -15,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueueFence {
     private final OwnerPath path;
-    private final OwnershipAgent.LinkTimeouts timeouts;
+    private final LinkTimeouts timeouts;
     private final EventLoop loop;
     private final boolean isShared;
     private @Nullable Long lastStreamEndNs;
 
-    QueueFence(OwnerPath path, StationProfile profile, OwnershipAgent.LinkTimeouts timeouts, EventLoop loop) {
+    QueueFence(OwnerPath path, StationProfile profile, LinkTimeouts timeouts, EventLoop loop) {
         this.path = path;
         this.timeouts = timeouts;
         this.loop = loop;

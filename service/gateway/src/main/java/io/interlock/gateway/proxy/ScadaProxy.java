@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.ControlCharacters;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.activation.ActivationAgent;
+import io.interlock.gateway.driver.ConnectionController;
+import io.interlock.gateway.driver.ProxySettings;
+import io.interlock.gateway.iec104.AsduObserver;
 import io.interlock.gateway.iec104.CommandFrames;
 import io.interlock.gateway.iec104.ConfiguredStation;
-import io.interlock.gateway.iec104.ConnectionListener;
-import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.metrics.ProxyMetrics;
@@ -45,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves the SCADA connections of one outstation, on the event loop of the gateway's connection to it. */
-public final class ScadaProxy implements ConnectionListener {
+public final class ScadaProxy implements ConnectionController<StationChannel>, AsduObserver {
     static final String INACTIVE_REASON = "this gateway has no started connection to the station";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ScadaProxy.class);
@@ -53,7 +54,7 @@ public final class ScadaProxy implements ConnectionListener {
 
     private final Context context;
     private final RelayStream.Context<RawAsdu> streamContext;
-    private final Iec104Configuration.Proxy settings;
+    private final ProxySettings settings;
     private final List<String> stationIds;
 
     /** The first station at each proxy address, which names its buffer on all gateways. */
@@ -80,7 +81,7 @@ public final class ScadaProxy implements ConnectionListener {
 
     /** What the proxies of one gateway share. All components are thread-safe. */
     public record Environment(
-            Iec104Configuration.Proxy settings,
+            ProxySettings settings,
             ProxyClient client,
             BacklogClient backlogs,
             ProxyMetrics metrics,
@@ -153,8 +154,13 @@ public final class ScadaProxy implements ConnectionListener {
     }
 
     @Override
+    public void onData() {
+        context.activation().onData();
+    }
+
+    @Override
     public void onAsdu(byte[] bytes, boolean isOwnResponse) {
-        context.activation().onAsdu(bytes, isOwnResponse);
+
         RequestRelay currentRelay = requireNonNull(relay);
         RawAsdu asdu = new RawAsdu(bytes);
         if (isOwnResponse) {

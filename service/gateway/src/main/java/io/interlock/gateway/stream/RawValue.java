@@ -25,6 +25,23 @@ public final class RawValue {
         return isClosed ? SwitchState.SWITCH_STATE_CLOSED_VALUE : SwitchState.SWITCH_STATE_OPEN_VALUE;
     }
 
+    /** {@code state} is 0 for intermediate, 1 for off, 2 for on and 3 for indeterminate, as in IEC 104 and DNP3. */
+    public static int decodeDoublePoint(int state, boolean isInverted) {
+        return switch (state) {
+            case 0 -> SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+            case 1 -> toPosition(isInverted);
+            case 2 -> toPosition(!isInverted);
+            default -> SwitchState.SWITCH_STATE_FAULTY_VALUE;
+        };
+    }
+
+    /** Uses the magnitude, so that a transducer with reversed polarity does not make a live conductor look dead. */
+    public static int toVolts(double kvPerUnit, double measuredValue) {
+        return Double.isFinite(measuredValue)
+                ? Math.clamp(Math.round(Math.abs(measuredValue) * kvPerUnit * 1000), 0, Integer.MAX_VALUE)
+                : StationProtocol.BAD_QUALITY_VOLTS;
+    }
+
     /** Combines the positions that the two contacts of a pair indicate, as a double point would. */
     public static int combineContacts(int byClosedContact, int byOpenContact) {
         int badQuality = getBadQuality(false);

@@ -1,9 +1,7 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.driver;
 
 import io.interlock.core.api.Sha256;
 import io.interlock.core.api.telemetry.StationSetup;
-import io.interlock.iec104.pointlist.PointList;
-import io.interlock.iec104.pointlist.PointListCsv;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,20 +14,20 @@ public final class StationSetups {
     private StationSetups() {}
 
     public static List<StationSetup> describeStations(
-            List<Outstation> outstations, Iec104Configuration.@Nullable Proxy proxy) {
+            List<? extends DialedOutstation> outstations, @Nullable ProxySettings proxy) {
         return outstations.stream()
                 .flatMap(outstation -> outstation.stations().stream())
                 .map(station -> describeStation(station, proxy))
                 .toList();
     }
 
-    private static StationSetup describeStation(ConfiguredStation station, Iec104Configuration.@Nullable Proxy proxy) {
-        Iec104Station settings = station.settings();
+    private static StationSetup describeStation(DialedStation station, @Nullable ProxySettings proxy) {
+        StationSettings settings = station.settings();
         Map<String, Long> rowHashes = new TreeMap<>();
-        for (PointList.PointAddress point : station.points()) {
-            String row = settings.address() + "," + PointListCsv.formatRow(station.getId(), point);
+        for (var line : station.formatRows().entrySet()) {
+            String row = settings.address() + "," + line.getValue();
             rowHashes.put(
-                    point.point(),
+                    line.getKey(),
                     ByteBuffer.wrap(Sha256.createDigest().digest(row.getBytes(StandardCharsets.UTF_8)))
                             .getLong());
         }

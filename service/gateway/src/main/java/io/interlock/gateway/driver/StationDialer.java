@@ -1,10 +1,7 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.driver;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.interlock.gateway.driver.DriverContext;
-import io.interlock.gateway.driver.OutstationListener;
-import io.interlock.iec104.link.LinkLayer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
@@ -16,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dials one outstation while the model has one of its stations, with a new session for each connection. An attempt is abandoned after t0.
+ * Dials one outstation while the model has one of its stations, with a new session for each connection. An attempt is abandoned after its connect timeout.
  * The random delay before each attempt spreads the handshakes and interrogations of many stations over time.
  *
  * <p>A gateway without a catalog already connects, and starts the session once the catalog arrives. After a power cut
@@ -34,32 +31,31 @@ final class StationDialer implements Cancellable {
     private final DriverContext context;
     private final long startNs;
     private final EventLoop loop;
-    private final Iec104Driver driver;
-    private final Outstation outstation;
+    private final DriverEnvironment environment;
+    private final DialedOutstation outstation;
     private final Network network;
     private final OutstationListener interpreter;
-    private final ConnectionListener listener;
+    private final SessionFactory sessionFactory;
     private volatile boolean isCancelled;
 
     /** The certificate may name any station of the outstation, so each failed attempt is followed by the next one. */
     private int expectedStationIndex;
 
-    private boolean hadSurplusResponse;
-
-    StationDialer(DriverContext context, EventLoop loop, Iec104Driver driver, Outstation outstation, Network network) {
-        this.context = context;
-        this.loop = loop;
+    StationDialer(SessionFactory sessionFactory) {
+        this.sessionFactory = sessionFactory;
+        OutstationContext shared = sessionFactory.getContext();
+        context = shared.driverContext();
+        loop = shared.loop();
         startNs = loop.getMonotonicTimeNs();
-        this.driver = driver;
-        this.outstation = outstation;
-        this.network = network;
-        ConnectionListener.Listeners listeners = driver.listenerFactory().createListeners(outstation, context, loop);
-        interpreter = listeners.interpreter();
-        listener = listeners.controller();
+        environment = shared.environment();
+        outstation = shared.outstation();
+        network = (outstation.getSettings().plaintext() ? environment.plainNetwork() : environment.tlsNetwork())
+                .withDialOptions(outstation.createDialOptions());
+        interpreter = shared.interpreter();
     }
 
     void scheduleAttempt() {
-        loop.schedule(driver.random().nextLong(MIN_DELAY_NS, MAX_DELAY_NS), this::startAttempt);
+        loop.schedule(environment.random().nextLong(MIN_DELAY_NS, MAX_DELAY_NS), this::startAttempt);
     }
 
     @Override
@@ -78,7 +74,7 @@ final class StationDialer implements Cancellable {
             return;
         }
         String obstacle = interpreter.findDialObstacle();
-        if (obstacle != null || !listener.tryStartDialing()) {
+        if (obstacle != null || !sessionFactory.getController().tryStartDialing()) {
             setProblem(requireNonNullElse(
                     obstacle, "this gateway dials only to take over, so that it does not evict the active connection"));
             loop.schedule(SUSPENSION_CHECK_INTERVAL_NS, this::startAttempt);
@@ -86,10 +82,9 @@ final class StationDialer implements Cancellable {
         }
         Attempt attempt = new Attempt();
         attempt.timeout = loop.schedule(
-                TimeUnit.SECONDS.toNanos(outstation.getLinkParameters().t0Seconds()),
-                () -> attempt.onClose("t0 expired"));
+                TimeUnit.MILLISECONDS.toNanos(outstation.getConnectTimeoutMs()), () -> attempt.onClose("t0 expired"));
         Identity identity = new Identity(Identity.Role.STATION, stationIds.get(expectedStationIndex));
-        network.connect(loop, outstation.getSettings().address(), identity, LinkLayer.FRAMING, attempt);
+        network.connect(loop, outstation.getSettings().address(), identity, sessionFactory.getFraming(), attempt);
     }
 
     private void setProblem(String problem) {
@@ -116,7 +111,7 @@ final class StationDialer implements Cancellable {
 
     private final class Attempt implements ConnectionHandler {
         private Cancellable timeout = () -> {};
-        private @Nullable Iec104Connection session;
+        private @Nullable OutstationSession session;
         private @Nullable Connection idleConnection;
         private boolean isEnded;
 
@@ -131,12 +126,11 @@ final class StationDialer implements Cancellable {
                     && (outstation.listProxyAddresses().isEmpty()
                             || loop.getMonotonicTimeNs() - startNs < PROXY_CATALOG_TIMEOUT_NS)) {
                 idleConnection = connection;
-                timeout = loop.schedule(driver.interrogationIntervalNs(), () -> onOpen(connection));
+                timeout = loop.schedule(environment.interrogationIntervalNs(), () -> onOpen(connection));
                 return;
             }
 
-            session =
-                    new Iec104Connection(context, loop, driver, outstation, interpreter, listener, hadSurplusResponse);
+            session = sessionFactory.createSession();
             session.onOpen(connection);
         }
 
@@ -158,7 +152,7 @@ final class StationDialer implements Cancellable {
             timeout.cancel();
             if (session != null) {
                 session.onClose(reason);
-                hadSurplusResponse = session.hasSurplusResponse();
+
             } else {
                 reportFailure(reason);
             }

@@ -1,16 +1,13 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.driver;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.iec104.asdu.Asdu;
-import java.time.ZoneId;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class PollScheduleTest {
-    private final PollSchedule schedule =
-            new PollSchedule(new IdleSender(), new Random(1), MILLISECONDS.toNanos(500), 0);
+    private final PollSchedule schedule = new PollSchedule(delayNs -> {}, new Random(1), MILLISECONDS.toNanos(500), 0);
 
     @Test
     void defersAPollOnlyAsLongAsASlowBatchKeepsTheReadingsFresh() {
@@ -38,28 +35,5 @@ class PollScheduleTest {
 
     private boolean isDueWhileBusy(long timeMs) {
         return schedule.isDue(true, MILLISECONDS.toNanos(timeMs));
-    }
-
-    private static final class IdleSender implements RequestSender {
-        @Override
-        public boolean isWindowOpen() {
-            return true;
-        }
-
-        @Override
-        public void sendAsdu(Asdu asdu) {}
-
-        @Override
-        public long createTimeTag(ZoneId zone) {
-            return 0;
-        }
-
-        @Override
-        public Long decodeTimeTag(long timeTag, ZoneId zone) {
-            return null;
-        }
-
-        @Override
-        public void scheduleTimer(long delayNs) {}
     }
 }

@@ -1,14 +1,19 @@
-package io.interlock.gateway.iec104;
+package io.interlock.gateway.driver;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.StationLink;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when one common address is polled, and explains a cycle that is too slow to stay fresh. */
-final class PollSchedule {
+/** Decides when one poll group is polled, and explains a cycle that is too slow to stay fresh. */
+public final class PollSchedule {
+    /** Without any reply data. Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
+    public static final long TIMEOUT_NS = SECONDS.toNanos(8);
+
     /** Limits the additional polls that a chattering contact can cause. */
     private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
@@ -27,7 +32,7 @@ final class PollSchedule {
     /** The longest duration loses one part in this many with each shorter reply, so that one pause does not shorten deferrals for good. */
     private static final int LONGEST_DURATION_DECAY_DIVISOR = 16;
 
-    private final RequestSender sender;
+    private final LongConsumer timerScheduler;
     private final RandomGenerator random;
     private final long intervalNs;
     private long sendTimeNs;
@@ -43,8 +48,9 @@ final class PollSchedule {
     private boolean isUrgent;
     private int slowReplyCount;
 
-    PollSchedule(RequestSender sender, RandomGenerator random, long intervalNs, long nowNs) {
-        this.sender = sender;
+    /** {@code timerScheduler} takes the delay in nanoseconds after which the connection must send its due requests. */
+    public PollSchedule(LongConsumer timerScheduler, RandomGenerator random, long intervalNs, long nowNs) {
+        this.timerScheduler = timerScheduler;
         this.random = random;
         this.intervalNs = intervalNs;
         dueTimeNs = nowNs;
@@ -52,46 +58,46 @@ final class PollSchedule {
         latestTimeNs = nowNs;
     }
 
-    long getSendTimeNs() {
+    public long getSendTimeNs() {
         return sendTimeNs;
     }
 
     /** A poll would disturb a select or the interrogation of another master, so it waits while the readings stay fresh. */
-    boolean isDue(boolean isStationBusy, long nowNs) {
+    public boolean isDue(boolean isStationBusy, long nowNs) {
         return nowNs - (isUrgent ? earliestTimeNs : dueTimeNs) >= 0 && (!isStationBusy || nowNs - latestTimeNs >= 0);
     }
 
     /** Returns true if an earlier poll has completed, and its readings are about to expire or have expired. */
-    boolean isNearlyStale(long nowNs) {
+    public boolean isNearlyStale(long nowNs) {
         return answeredSendTimeNs != null && nowNs - answeredSendTimeNs > MAX_AGE_NS - AGE_MARGIN_NS;
     }
 
-    void requestEarlyPoll() {
+    public void requestEarlyPoll() {
         isUrgent = true;
     }
 
     /** Like {@link #scheduleEarlyPoll}, even if the station is busy. */
-    void scheduleImmediatePoll(long nowNs) {
+    public void scheduleImmediatePoll(long nowNs) {
         latestTimeNs = nowNs;
         scheduleEarlyPoll(nowNs);
     }
 
     /** Like {@link #requestEarlyPoll}, for a caller that no frame or timer follows. */
-    void scheduleEarlyPoll(long nowNs) {
+    public void scheduleEarlyPoll(long nowNs) {
         if (!isUrgent) {
             isUrgent = true;
-            sender.scheduleTimer(earliestTimeNs - nowNs);
+            timerScheduler.accept(earliestTimeNs - nowNs);
         }
     }
 
-    void recordRequest(long nowNs) {
+    public void recordRequest(long nowNs) {
         sendTimeNs = nowNs;
         dueTimeNs = nowNs + intervalNs;
         earliestTimeNs = nowNs + MIN_INTERVAL_NS;
         isUrgent = false;
     }
 
-    void recordReply(long nowNs) {
+    public void recordReply(long nowNs) {
         long durationNs = nowNs - sendTimeNs;
         answeredSendTimeNs = sendTimeNs;
         // A station that answers in batches is quick whenever a poll arrives just before a batch.
@@ -100,24 +106,24 @@ final class PollSchedule {
                 Math.min(MAX_AGE_NS / 2, longestDurationNs - longestDurationNs / LONGEST_DURATION_DECAY_DIVISOR));
         latestTimeNs = sendTimeNs + Math.min(MAX_DEFERRED_INTERVAL_NS, MAX_AGE_NS - AGE_MARGIN_NS - longestDurationNs);
         slowReplyCount = durationNs > getMaxReplyDurationNs() ? slowReplyCount + 1 : 0;
-        sender.scheduleTimer((isUrgent ? earliestTimeNs : dueTimeNs) - nowNs);
+        timerScheduler.accept((isUrgent ? earliestTimeNs : dueTimeNs) - nowNs);
     }
 
     /** The random delay keeps two masters from colliding again. */
-    void recordBusyRejection(long nowNs) {
+    public void recordBusyRejection(long nowNs) {
         long delayNs = random.nextLong(MIN_INTERVAL_NS, MAX_BUSY_DELAY_NS);
         dueTimeNs = nowNs + delayNs;
         earliestTimeNs = dueTimeNs;
-        sender.scheduleTimer(delayNs);
+        timerScheduler.accept(delayNs);
     }
 
-    boolean isTooSlow() {
+    public boolean isTooSlow() {
         return slowReplyCount >= SLOW_REPLIES_BEFORE_PROBLEM;
     }
 
-    String describeSlowReply() {
-        return "takes longer than " + NANOSECONDS.toMillis(getMaxReplyDurationNs())
-                + " ms, so readings become stale; set interrogationGroup to a group of only the listed points, set singleActiveConnection, or lower interrogationIntervalMs";
+    public String describeSlowReply(String remedy) {
+        return "takes longer than " + NANOSECONDS.toMillis(getMaxReplyDurationNs()) + " ms, so readings become stale; "
+                + remedy + ", or lower interrogationIntervalMs";
     }
 
     private long getMaxReplyDurationNs() {
