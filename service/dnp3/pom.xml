@@ -8,12 +8,12 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>interlock-dnp3</artifactId>
-  <description>DNP3 link, transport and application layers.</description>
+  <description>DNP3 link, transport and application layers, and point lists.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-model</artifactId>
+      <artifactId>interlock-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -21,6 +21,19 @@
       <artifactId>interlock-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-generator</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

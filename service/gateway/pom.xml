@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-dnp3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

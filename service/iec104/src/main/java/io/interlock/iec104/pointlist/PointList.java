@@ -1,10 +1,14 @@
 package io.interlock.iec104.pointlist;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.pointlist.ListedPoint;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The IEC 104 addresses of the model's switches and sensors, by station id. */
 public record PointList(SequencedMap<String, StationAddresses> stations) {
@@ -32,7 +36,8 @@ public record PointList(SequencedMap<String, StationAddresses> stations) {
             CommandType commandType,
             int commandAddress,
             int synchronizeAddress,
-            CommandOptions options) {
+            CommandOptions options)
+            implements ListedPoint {
         public PointAddress(
                 String point,
                 PointType type,
@@ -71,6 +76,23 @@ public record PointList(SequencedMap<String, StationAddresses> stations) {
                     NO_ADDRESS);
         }
 
+        @Override
+        public boolean hasCommandAddress() {
+            return commandAddress != NO_ADDRESS;
+        }
+
+        @Override
+        public boolean hasSynchronizeAddress() {
+            return synchronizeAddress != NO_ADDRESS;
+        }
+
+        @Override
+        public @Nullable String findUninvertedCommandType() {
+            return type == PointType.DOUBLE_INVERTED && commandType == CommandType.DOUBLE
+                    ? commandType.getName()
+                    : null;
+        }
+
         public List<Integer> listMonitoredAddresses() {
             return listPresentAddresses(address, openAddress);
         }
@@ -104,6 +126,12 @@ public record PointList(SequencedMap<String, StationAddresses> stations) {
             throw new InvalidInputException("station '" + station + "' has no row in the point list");
         }
         return addresses;
+    }
+
+    public Map<String, List<PointAddress>> getPointsByStation() {
+        Map<String, List<PointAddress>> points = new LinkedHashMap<>();
+        stations.forEach((station, addresses) -> points.put(station, addresses.points()));
+        return points;
     }
 
     public int countPoints() {

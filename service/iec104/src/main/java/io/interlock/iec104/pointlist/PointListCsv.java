@@ -1,8 +1,23 @@
 package io.interlock.iec104.pointlist;
 
 import static io.interlock.iec104.pointlist.PointList.NO_ADDRESS;
+import static io.interlock.protocol.pointlist.PointTable.ADDRESS;
+import static io.interlock.protocol.pointlist.PointTable.COMMAND_ADDRESS;
+import static io.interlock.protocol.pointlist.PointTable.COMMAND_TYPE;
+import static io.interlock.protocol.pointlist.PointTable.DIRECT_EXECUTE;
+import static io.interlock.protocol.pointlist.PointTable.KV_PER_UNIT;
+import static io.interlock.protocol.pointlist.PointTable.OPEN_ADDRESS;
+import static io.interlock.protocol.pointlist.PointTable.POINT;
+import static io.interlock.protocol.pointlist.PointTable.STATION;
+import static io.interlock.protocol.pointlist.PointTable.SYNCHRONIZE_ADDRESS;
+import static io.interlock.protocol.pointlist.PointTable.TYPE;
+import static io.interlock.protocol.pointlist.PointTable.createCellError;
+import static io.interlock.protocol.pointlist.PointTable.formatCells;
+import static io.interlock.protocol.pointlist.PointTable.formatDecimal;
+import static io.interlock.protocol.pointlist.PointTable.parseDirectExecute;
+import static io.interlock.protocol.pointlist.PointTable.parseFactor;
+import static io.interlock.protocol.pointlist.PointTable.parseInteger;
 
-import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
@@ -10,46 +25,30 @@ import io.interlock.protocol.codec.CsvColumns;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.CsvTable;
 import io.interlock.protocol.codec.CsvTable.Row;
-import io.interlock.protocol.codec.FileAccess;
-import java.math.BigDecimal;
+import io.interlock.protocol.pointlist.PointTable;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a {@link PointList} as a spreadsheet table with one row for each point. */
 public final class PointListCsv {
-    private static final int MAX_FILE_BYTES = 128 << 20;
 
     /** 65535 is the broadcast address. */
     static final int MAX_COMMON_ADDRESS = 65_534;
 
-    private static final String STATION = "station";
-    private static final String POINT = "point";
-    private static final String TYPE = "type";
     private static final String COMMON_ADDRESS = "common_address";
-    private static final String ADDRESS = "address";
-    private static final String OPEN_ADDRESS = "open_address";
-    private static final String KV_PER_UNIT = "kv_per_unit";
-    private static final String COMMAND_ADDRESS = "command_address";
-    private static final String SYNCHRONIZE_ADDRESS = "synchronize_address";
-    private static final String COMMAND_TYPE = "command_type";
 
-    private static final String DIRECT_EXECUTE = "direct_execute";
     private static final String COMMAND_QUALIFIER = "command_qualifier";
 
     private static final CsvColumns COLUMNS = new CsvColumns(
@@ -65,37 +64,28 @@ public final class PointListCsv {
             List.of());
 
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[\\s,;|/+]+");
-    private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
     private static final Pattern OCTETS = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})");
 
     /** Matches 1.000.200, whose zero padding after the first part suggests thousands separators, but not 10.100.200. */
     private static final Pattern MILLIONS = Pattern.compile("(?=.*\\.0)[1-9]\\d?\\.\\d{3}\\.\\d{3}");
 
-    private static final Pattern DECIMAL = Pattern.compile("\\+?(?:\\d{0,12}[.,])?\\d{1,20}(?:[eE][+-]?\\d{1,2})?");
-    private static final Pattern THOUSANDS_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
-
     private final SequencedMap<String, StationAddresses> stations = new LinkedHashMap<>();
-    private final Map<String, Long> lineNumbersByElement = new HashMap<>();
+    private final PointTable table = new PointTable();
 
     private PointListCsv() {}
 
     public static PointList readFile(Path file) {
-        byte[] content = FileAccess.readBytes(file, MAX_FILE_BYTES);
-        return InvalidInputException.prefixErrors(file.toString(), () -> parseTable(content));
+        return PointTable.readFile(file, PointListCsv::parseTable);
     }
 
     /** Returns the columns of the valid point list {@code file} that have no effect. */
     public static List<String> listIgnoredColumns(Path file) {
-        return CsvTable.parse(FileAccess.readBytes(file, MAX_FILE_BYTES), COLUMNS)
-                .ignoredColumns();
+        return PointTable.listIgnoredColumns(file, COLUMNS);
     }
 
     public static PointList parseTable(byte[] content) {
         PointListCsv parser = new PointListCsv();
-        CsvTable.parse(content, COLUMNS).rows().forEach(parser::addRow);
-        if (parser.stations.isEmpty()) {
-            throw new InvalidInputException("the point list has no row below its header");
-        }
+        PointTable.parseRows(content, COLUMNS).forEach(parser::addRow);
         parser.stations.values().forEach(station -> PointList.checkPassThroughRows(station.points()));
         return new PointList(parser.stations);
     }
@@ -156,21 +146,15 @@ public final class PointListCsv {
         PointAddress point = parsePoint(row);
         String suffix = " of station '" + stationId + "'";
         String prefix = "in common address " + point.commonAddress() + ", ";
-        checkUnique(row, "point '" + point.point() + "'" + suffix);
+        table.checkUnique(row, "point '" + point.point() + "'" + suffix);
         // Some stations give a command the address of its position, so the two directions are checked separately.
-        point.listMonitoredAddresses().forEach(address -> checkUnique(row, prefix + "address " + address + suffix));
+        point.listMonitoredAddresses()
+                .forEach(address -> table.checkUnique(row, prefix + "address " + address + suffix));
         point.listCommandAddresses()
-                .forEach(address -> checkUnique(row, prefix + "command address " + address + suffix));
+                .forEach(address -> table.checkUnique(row, prefix + "command address " + address + suffix));
         stations.computeIfAbsent(stationId, id -> new StationAddresses(id, new ArrayList<>()))
                 .points()
                 .add(point);
-    }
-
-    private void checkUnique(Row row, String element) {
-        Long firstLineNumber = lineNumbersByElement.putIfAbsent(element, row.lineNumber());
-        if (firstLineNumber != null) {
-            throw row.createError(element + " is already used on line " + firstLineNumber);
-        }
     }
 
     private static PointAddress parsePoint(Row row) {
@@ -201,21 +185,12 @@ public final class PointListCsv {
                         parseDirectExecute(row), parseQualifier(row), isPassThrough ? parseKinds(row) : Set.of()));
     }
 
-    private static @Nullable Boolean parseDirectExecute(Row row) {
-        return switch (row.get(DIRECT_EXECUTE).toLowerCase(Locale.ROOT)) {
-            case "" -> null;
-            case "true", "yes", "1" -> true;
-            case "false", "no", "0" -> false;
-            default -> throw createCellError(row, DIRECT_EXECUTE, "true, false or an empty cell");
-        };
-    }
-
     private static @Nullable Integer parseQualifier(Row row) {
         String cell = row.get(COMMAND_QUALIFIER);
         if (cell.isEmpty()) {
             return null;
         }
-        if (!INTEGER.matcher(cell).matches() || parseInteger(cell) > 3) {
+        if (parseInteger(cell) < 0 || parseInteger(cell) > 3) {
             throw createCellError(
                     row, COMMAND_QUALIFIER, "0, 1 (short pulse), 2 (long pulse), 3 (persistent) or an empty cell");
         }
@@ -304,39 +279,7 @@ public final class PointListCsv {
         return value;
     }
 
-    /** Returns 0 if {@code cell} is not an integer. */
-    private static int parseInteger(String cell) {
-        Matcher matcher = INTEGER.matcher(cell);
-        return matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
-    }
-
-    private static double parseFactor(Row row) {
-        String cell = row.getRequired(KV_PER_UNIT);
-        if (THOUSANDS_OR_DECIMAL.matcher(cell).matches()) {
-            throw createCellError(
-                    row, KV_PER_UNIT, "an unambiguous number: remove a thousands separator, or append 0 to a fraction");
-        }
-        double value = DECIMAL.matcher(cell).matches() ? Double.parseDouble(cell.replace(',', '.')) : 0;
-        if (value <= 0) {
-            throw createCellError(row, KV_PER_UNIT, "a positive number");
-        }
-        return value;
-    }
-
-    private static InvalidInputException createCellError(Row row, String column, String expected) {
-        return row.createError("column \"" + column + "\" is \"" + row.get(column) + "\", expected " + expected);
-    }
-
-    private static String formatCells(Object... cells) {
-        return CSVFormat.EXCEL.format(cells) + "\n";
-    }
-
     private static String formatAddress(int address) {
         return address == NO_ADDRESS ? "" : Integer.toString(address);
-    }
-
-    private static String formatDecimal(double value) {
-        String text = BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
-        return THOUSANDS_OR_DECIMAL.matcher(text).matches() ? text + "0" : text;
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.iec104.pointlist;
 
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.protocol.codec.CsvTable;
+import io.interlock.protocol.pointlist.ListedPoint;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
@@ -9,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How a station encodes a point. It uses the untagged ASDU type in an interrogation, and either type for events. */
-public enum PointType {
+public enum PointType implements ListedPoint.Type {
     /** A switch with two auxiliary contacts. */
     DOUBLE(AsduType.M_DP_NA_1, AsduType.M_DP_TB_1),
     /** A switch whose double point is on when it is open. */
@@ -56,6 +57,7 @@ public enum PointType {
         return BY_NAME.get(Character.isLetter(name.charAt(0)) ? CsvTable.normalizeName(name) : name);
     }
 
+    @Override
     public String getName() {
         return name().toLowerCase(Locale.ROOT);
     }
@@ -68,20 +70,17 @@ public enum PointType {
         return taggedType;
     }
 
+    @Override
     public boolean isSensor() {
         return this == FLOAT || this == SCALED || this == NORMALIZED;
     }
 
-    public boolean isSwitch() {
-        return isInModel() && !isSensor();
-    }
-
-    /** Returns true for a switch or sensor. */
+    @Override
     public boolean isInModel() {
         return this != OVERFLOW && this != PASS_THROUGH;
     }
 
-    /** Returns true if the only contact of this type shows the target of a close or an opening from the start of the travel. */
+    @Override
     public boolean showsTargetDuringTravel(boolean isClose) {
         return this == (isClose ? SINGLE_INVERTED : SINGLE);
     }

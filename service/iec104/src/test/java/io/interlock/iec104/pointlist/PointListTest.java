@@ -10,7 +10,8 @@ import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.generator.GridGenerator;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
-import io.interlock.iec104.pointlist.PointListValidator.Finding;
+import io.interlock.protocol.pointlist.PointListValidator;
+import io.interlock.protocol.pointlist.PointListValidator.Finding;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,12 +148,13 @@ class PointListTest {
     void findsTheDifferencesFromAModel() {
         ModelDefinition model = GridGenerator.generate(3, 1);
         PointList generated = PointListGenerator.generatePointList(model);
-        assertThat(PointListValidator.validatePointList(generated, model)).isEmpty();
+        assertThat(PointListValidator.validatePointList(generated.getPointsByStation(), model))
+                .isEmpty();
         String edited = new String(PointListCsv.formatTable(generated), UTF_8)
                         .replace("S1.132.L1.Q9,", "S1.132.L1.Q99,")
                         .replace("S1.132.L1.VT,float", "S1.132.L1.VT,double")
                 + "X,Q0,double,1,1\n";
-        assertThat(PointListValidator.validatePointList(parseText(edited), model))
+        assertThat(PointListValidator.validatePointList(parseText(edited).getPointsByStation(), model))
                 .extracting(Finding::message)
                 .containsExactlyInAnyOrder(
                         "point 'S1.132.L1.Q99' of station 'S1' is not a switch or sensor of that station in the model",
