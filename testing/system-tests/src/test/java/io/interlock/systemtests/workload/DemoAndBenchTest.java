@@ -94,6 +94,22 @@ class DemoAndBenchTest {
     }
 
     @Test
+    void timelineShowsTheTakeoverOfARestartedLeader() throws IOException, InterruptedException {
+        Path timeline = directory.resolve("timeline.jsonl");
+        JsonNode report = runBench(Map.of(), 0, "--restart-leader-after=1", "--timeline=" + timeline);
+
+        assertThat(report.get("episodes").findValuesAsText("name")).containsExactly("restart");
+        assertThat(report.get("episodes").findValues("error")).allMatch(JsonNode::isNull);
+        Process script = new ProcessBuilder("../../scripts/show-timeline", timeline.toString())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(script.inputReader().lines().collect(Collectors.joining("\n")))
+                .contains("leader change")
+                .containsPattern("r\\d \\+\\d+ \\([a-z_]+ \\d+");
+        assertThat(script.waitFor()).isZero();
+    }
+
+    @Test
     void benchRejectsRestorationOptionWithoutTheScenario() {
         Cli.Result result = Cli.runCommand("bench", "--silent", "50");
 

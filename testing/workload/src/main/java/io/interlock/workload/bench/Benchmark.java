@@ -22,6 +22,7 @@ import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.Workload;
 import io.interlock.workload.profile.ClusterProfiler;
 import io.interlock.workload.profile.TimeBreakdown;
+import io.interlock.workload.profile.TimelineFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +46,8 @@ public final class Benchmark {
     private final SimulatorClient simulator;
     private final Session session;
     private final Map<String, Long> processIds;
-    private @Nullable SiteNetwork network;
+    private @Nullable ClusterControl control;
+    private @Nullable TimelineFile timelineFile;
 
     private record Measurement(
             double seconds,
@@ -65,9 +67,15 @@ public final class Benchmark {
         session = client.openSession(cluster.getToken("operator1"));
     }
 
-    /** Enables the faults that {@link LeaderFault.Kind#needsSites}. */
-    public Benchmark withNetwork(@Nullable SiteNetwork newNetwork) {
-        network = newNetwork;
+    /** Enables restarts, and the faults that {@link LeaderFault.Kind#needsSites}. */
+    public Benchmark withControl(@Nullable ClusterControl newControl) {
+        control = newControl;
+        return this;
+    }
+
+    /** The caller closes {@code newTimelineFile} after the run. */
+    public Benchmark withTimeline(@Nullable TimelineFile newTimelineFile) {
+        timelineFile = newTimelineFile;
         return this;
     }
 
@@ -77,7 +85,7 @@ public final class Benchmark {
         if (!settings.leaderFaults().isEmpty()) {
             LeaderFaultInjector.requireLocalCluster(cluster);
         }
-        try (ClusterProfiler profiler = new ClusterProfiler(cluster)) {
+        try (ClusterProfiler profiler = new ClusterProfiler(cluster, timelineFile)) {
             return runWorkload(settings, profiler, exchangeListener.andThen(profiler::recordExchange));
         }
     }
@@ -144,7 +152,7 @@ public final class Benchmark {
         HardTraffic traffic = workload.prepareTraffic(settings.traffic());
         try (ReplicaSampler sampler = new ReplicaSampler(cluster, session);
                 TimedEvents events = new TimedEvents(
-                        settings, cluster, network, traffic, workload.getModel(), statistics.getEpisodes())) {
+                        settings, cluster, control, traffic, workload.getModel(), statistics.getEpisodes())) {
             // The first sample loads classes here and in the replicas, and the set-up leaves garbage. Neither may
             // pause the measurement.
             collectReplicaStatuses();

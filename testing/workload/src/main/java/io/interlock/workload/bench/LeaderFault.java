@@ -6,6 +6,8 @@ public record LeaderFault(Kind kind, int second) {
     public enum Kind {
         /** SIGKILL, without a restart. */
         KILL,
+        /** SIGKILL, and a restart after 3 s. */
+        RESTART,
         /** It stops for 3 s. */
         PAUSE,
         /** It runs for 3 ms in every 30, for about 4.5 s. */

@@ -68,13 +68,16 @@ final class LeaderFaultInjector {
         throw new InvalidInputException("the leader is none of the processes " + cluster.replicas());
     }
 
-    /** The result completes when the fault has ended. {@code network} is required if {@code kind} needs sites. */
+    /** The result completes when the fault has ended. {@code control} is required for a restart, and if {@code kind} needs sites. */
     static CompletableFuture<?> injectFault(
-            LeaderFault.Kind kind, ClusterFile.Replica leader, ClusterFile cluster, @Nullable SiteNetwork network) {
+            LeaderFault.Kind kind, ClusterFile.Replica leader, ClusterFile cluster, @Nullable ClusterControl control) {
         return switch (kind) {
-            case KILL -> {
+            case KILL, RESTART -> {
                 ProcessHandle.of(leader.pid()).ifPresent(ProcessHandle::destroyForcibly);
-                yield CompletableFuture.allOf();
+                yield kind == LeaderFault.Kind.KILL
+                        ? CompletableFuture.allOf()
+                        : scheduleEnd(
+                                () -> requireNonNull(control).replicaStarter().accept(leader.id()));
             }
             case PAUSE -> runScript(STOP_SCRIPT, Stream.of(1, 3, 0, leader.pid()));
             case SLOW -> runScript(STOP_SCRIPT, Stream.of(150, 0.027, 0.003, leader.pid()));
@@ -89,19 +92,19 @@ final class LeaderFaultInjector {
                                         .map(ClusterFile.Replica::pid)
                                         .filter(pid -> ProcessHandle.of(pid).isPresent())));
             case DELAY -> {
-                requireNonNull(network).replicaDelayer().accept(leader.id(), LINK_DELAY_MS);
-                yield scheduleHealing(network);
+                requireNonNull(control).replicaDelayer().accept(leader.id(), LINK_DELAY_MS);
+                yield scheduleEnd(control.linkHealer());
             }
             case ISOLATE -> {
-                requireNonNull(network).siteIsolator().accept(leader.id());
-                yield scheduleHealing(network);
+                requireNonNull(control).siteIsolator().accept(leader.id());
+                yield scheduleEnd(control.linkHealer());
             }
         };
     }
 
-    private static CompletableFuture<?> scheduleHealing(SiteNetwork network) {
+    private static CompletableFuture<?> scheduleEnd(Runnable remedy) {
         return CompletableFuture.runAsync(
-                network.linkHealer(), CompletableFuture.delayedExecutor(DURATION_SECONDS, TimeUnit.SECONDS));
+                remedy, CompletableFuture.delayedExecutor(DURATION_SECONDS, TimeUnit.SECONDS));
     }
 
     private static CompletableFuture<?> runScript(String script, Stream<? extends Number> arguments) {

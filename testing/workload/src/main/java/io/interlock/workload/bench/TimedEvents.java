@@ -27,7 +27,7 @@ final class TimedEvents implements AutoCloseable {
 
     private final BenchSettings settings;
     private final ClusterFile cluster;
-    private final @Nullable SiteNetwork network;
+    private final @Nullable ClusterControl control;
     private final HardTraffic traffic;
     private final Episodes episodes;
     private final byte[] updatedModel;
@@ -40,14 +40,14 @@ final class TimedEvents implements AutoCloseable {
     TimedEvents(
             BenchSettings settings,
             ClusterFile cluster,
-            @Nullable SiteNetwork network,
+            @Nullable ClusterControl control,
             HardTraffic traffic,
             ModelDefinition model,
             Episodes episodes) {
         this.episodes = episodes;
         this.settings = settings;
         this.cluster = cluster;
-        this.network = network;
+        this.control = control;
         this.traffic = traffic;
         updatedModel = settings.traffic().hasKind(Kind.MODEL_UPDATE) ? Json.write(renameStation(model)) : new byte[0];
         client = InterlockClient.connect(cluster);
@@ -74,18 +74,22 @@ final class TimedEvents implements AutoCloseable {
         }
         for (LeaderFault fault : settings.leaderFaults()) {
             if (fault.second() == second) {
+                ClusterFile current = control == null
+                        ? cluster
+                        : control.clusterFileSupplier().get();
                 ClusterFile.Replica leader =
-                        LeaderFaultInjector.findLeader(cluster, client.openSession(cluster.getToken("operator1")));
+                        LeaderFaultInjector.findLeader(current, client.openSession(cluster.getToken("operator1")));
                 episodes.addEpisode(
                         fault.kind().name().toLowerCase(Locale.ROOT),
                         leader.id(),
-                        LeaderFaultInjector.injectFault(fault.kind(), leader, cluster, network));
+                        LeaderFaultInjector.injectFault(fault.kind(), leader, current, control));
             }
         }
     }
 
     boolean hasLeaderKill(int second) {
-        return settings.leaderFaults().contains(new LeaderFault(LeaderFault.Kind.KILL, second));
+        return settings.leaderFaults().contains(new LeaderFault(LeaderFault.Kind.KILL, second))
+                || settings.leaderFaults().contains(new LeaderFault(LeaderFault.Kind.RESTART, second));
     }
 
     boolean hasRunningEvent() {

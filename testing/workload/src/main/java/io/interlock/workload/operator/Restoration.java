@@ -40,6 +40,8 @@ final class Restoration {
         emergencyOpenings = new EmergencyOpenings(context, view);
         crews = new Crews(context, settings, storm);
 
+        // A damaged line would otherwise supply the blackout, and each trip in it would search for a distant source.
+        storm.isolatingDevices().forEach(device -> view.setClosed(device, false));
         storm.getChangedPositions().forEach((device, position) -> view.setClosed(device, position == Position.CLOSED));
         storm.trippedBreakers().forEach(view::recordOutage);
         damageField(storm, simulator);
@@ -69,8 +71,8 @@ final class Restoration {
     }
 
     private void damageField(Storm storm, SimulatorClient simulator) {
-        setPositions(simulator, storm.trippedBreakers(), Indication.OPEN);
         setPositions(simulator, storm.isolatingDevices(), Indication.OPEN);
+        setPositions(simulator, storm.trippedBreakers(), Indication.OPEN);
         setPositions(simulator, storm.closedEarths(), Indication.CLOSED);
         setPositions(simulator, storm.badQualityDevices(), Indication.BAD_QUALITY);
         Batches.runInBatches(storm.chatteringDevices(), device -> {

@@ -34,10 +34,12 @@ public final class ClusterProfiler implements AutoCloseable {
     private final TraceJoiner joiner = new TraceJoiner();
     private final Map<ClusterFile.Replica, ReplicaTimeline> timelines = new LinkedHashMap<>();
     private final Map<ClusterFile.Replica, CompletableFuture<?>> lastPolls = new HashMap<>();
+    private final @Nullable TimelineFile timelineFile;
     private List<ReplicaUsage> usages = List.of();
 
-    public ClusterProfiler(ClusterFile cluster) {
+    public ClusterProfiler(ClusterFile cluster, @Nullable TimelineFile timelineFile) {
         this.cluster = cluster;
+        this.timelineFile = timelineFile;
         httpClient = new ClusterHttpClient(cluster);
         cluster.replicas().forEach(replica -> timelines.put(replica, new ReplicaTimeline(replica.id())));
     }
@@ -45,11 +47,17 @@ public final class ClusterProfiler implements AutoCloseable {
     /** Never blocks. */
     public void recordExchange(TimedExchange exchange) {
         joiner.addExchange(exchange);
+        if (timelineFile != null) {
+            timelineFile.addExchange(exchange);
+        }
     }
 
     /** Call it every second. The result completes normally even if some replicas do not respond. */
     public synchronized CompletableFuture<?> pollReplicas() {
         joiner.joinExchanges(System.nanoTime());
+        if (timelineFile != null) {
+            timelineFile.writePendingRows();
+        }
         timelines.forEach((replica, timeline) -> lastPolls.compute(
                 replica, (unused, poll) -> poll == null || poll.isDone() ? pollReplica(replica, timeline) : poll));
         return CompletableFuture.allOf(lastPolls.values().toArray(CompletableFuture<?>[]::new));
@@ -58,6 +66,9 @@ public final class ClusterProfiler implements AutoCloseable {
     /** Starts the measurement at the last poll. */
     public synchronized void startMeasurement(long timeNs) {
         joiner.startMeasurement(timeNs);
+        if (timelineFile != null) {
+            timelineFile.addMeasurementStart(timeNs);
+        }
         timelines.values().forEach(ReplicaTimeline::resetUsage);
     }
 
@@ -99,12 +110,18 @@ public final class ClusterProfiler implements AutoCloseable {
         RequestOptions options = new RequestOptions()
                 .setTimeout(TIMEOUT_MS)
                 .putHeader("Authorization", "Bearer " + cluster.getToken("admin1"));
+        long polledNs = System.nanoTime();
         return httpClient
                 .sendRequest(options, replica.url() + "/v1/profile?after=" + timeline.getCursor(), new byte[0])
                 .exceptionally(noResponse -> new byte[0])
                 .thenAccept(body -> {
                     if (body.length > 0) {
-                        addProfile(timeline, Json.read(body, ReplicaProfile.class));
+                        long receivedNs = System.nanoTime();
+                        ReplicaProfile profile = Json.read(body, ReplicaProfile.class);
+                        addProfile(timeline, profile);
+                        if (timelineFile != null) {
+                            timelineFile.addProfile(replica.id(), polledNs, receivedNs, profile);
+                        }
                     }
                 });
     }

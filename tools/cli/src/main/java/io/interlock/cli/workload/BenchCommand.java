@@ -19,11 +19,12 @@ import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchReport;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.Benchmark;
+import io.interlock.workload.bench.ClusterControl;
 import io.interlock.workload.bench.ReportFormatter;
-import io.interlock.workload.bench.SiteNetwork;
 import io.interlock.workload.operator.RestorationSettings;
 import io.interlock.workload.operator.TrafficSettings;
 import io.interlock.workload.operator.WorkloadSettings;
+import io.interlock.workload.profile.TimelineFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -127,6 +128,13 @@ public final class BenchCommand implements Subcommand {
     @Option(names = "--json", description = "Print the report as JSON.")
     boolean isJson;
 
+    @Option(
+            names = "--timeline",
+            paramLabel = "FILE",
+            description = "Also write every request, trace and collector pause to this file, as JSON Lines.")
+    @Nullable
+    Path timelinePath;
+
     @Option(names = "--stations", paramLabel = "N", description = "Size of the generated grid." + DEFAULT)
     int stationCount = 420;
 
@@ -171,7 +179,8 @@ public final class BenchCommand implements Subcommand {
         rejectCombination(
                 "--cluster",
                 Stream.concat(
-                        Stream.of("--stations", "--model", "--directory"), listOptionNames(new LocalClusterMixin())));
+                        Stream.of("--stations", "--model", "--directory", "--restart-leader-after"),
+                        listOptionNames(new LocalClusterMixin())));
         if (!localCluster.hasSites()
                 && settings.leaderFaults().stream()
                         .anyMatch(fault -> fault.kind().needsSites())) {
@@ -195,9 +204,13 @@ public final class BenchCommand implements Subcommand {
             Map<String, Long> processIds = new LinkedHashMap<>();
             cluster.getProcesses().forEach((name, process) -> processIds.put(name, process.getPid()));
             ProxyNetwork proxies = cluster.getNetwork();
-            SiteNetwork network =
-                    new SiteNetwork(proxies::isolateSite, proxies::delayProcess, () -> proxies.healLinks(false));
-            return measureCluster(cluster.getClusterFile(), processIds, network, settings);
+            ClusterControl control = new ClusterControl(
+                    cluster::getClusterFile,
+                    id -> cluster.getProcess(id).restart(),
+                    proxies::isolateSite,
+                    proxies::delayProcess,
+                    () -> proxies.healLinks(false));
+            return measureCluster(cluster.getClusterFile(), processIds, control, settings);
         }
     }
 
@@ -255,13 +268,15 @@ public final class BenchCommand implements Subcommand {
     }
 
     private int measureCluster(
-            ClusterFile cluster, Map<String, Long> processIds, @Nullable SiteNetwork network, BenchSettings settings)
+            ClusterFile cluster, Map<String, Long> processIds, @Nullable ClusterControl control, BenchSettings settings)
             throws InterruptedException {
         printProgress("Running for " + warmUpSeconds + " + " + durationSeconds + " s");
         try (InterlockClient client = InterlockClient.connect(cluster);
-                SimulatorClient simulator = new SimulatorClient(cluster)) {
+                SimulatorClient simulator = new SimulatorClient(cluster);
+                TimelineFile timeline = timelinePath == null ? null : new TimelineFile(timelinePath)) {
             BenchReport report = new Benchmark(cluster, client, simulator, processIds)
-                    .withNetwork(network)
+                    .withControl(control)
+                    .withTimeline(timeline)
                     .runBenchmark(settings, exchange -> {});
             specification
                     .commandLine()

@@ -16,6 +16,13 @@ final class LeaderFaultMixin {
     List<Integer> killSeconds = new ArrayList<>();
 
     @Option(
+            names = "--restart-leader-after",
+            paramLabel = "SECONDS",
+            split = ",",
+            description = "Measured times at which the leader gets SIGKILL, and starts again 3 s later.")
+    List<Integer> restartSeconds = new ArrayList<>();
+
+    @Option(
             names = "--pause-leader-after",
             paramLabel = "SECONDS",
             split = ",",
@@ -66,6 +73,7 @@ final class LeaderFaultMixin {
     private List<Integer> getSeconds(LeaderFault.Kind kind) {
         return switch (kind) {
             case KILL -> killSeconds;
+            case RESTART -> restartSeconds;
             case PAUSE -> pauseSeconds;
             case SLOW -> slowSeconds;
             case STARVE -> starveSeconds;
