@@ -64,11 +64,27 @@ public record SimulatorConfiguration(
      * A station that runs in this process.
      *
      * @param iec104 makes the station listen for its gateways with IEC 60870-5-104, instead of dialing them
+     * @param dnp3 makes it listen with DNP3
      */
     public record HostedStation(
             String id,
             List<GatewayAddress> gateways,
-            @Nullable Iec104 iec104) {}
+            @Nullable Iec104 iec104,
+            @Nullable Dnp3 dnp3) {
+        public HostedStation {
+            if (iec104 != null && dnp3 != null) {
+                throw new InvalidInputException(
+                        "station \"" + id + "\" has both iec104 and dnp3, expected at most one");
+            }
+        }
+
+        public HostedStation(String id, List<GatewayAddress> gateways, @Nullable Iec104 iec104) {
+            this(id, gateways, iec104, null);
+        }
+    }
+
+    /** The {@code host:port} of a DNP3 station, the CSV file with its indexes, and its deviations. */
+    public record Dnp3(String listenAddress, Path pointListFile, Set<OutstationBehavior> behaviors) {}
 
     /** The {@code host:port} of an IEC 104 station, the CSV file with its addresses, and its deviations. */
     public record Iec104(String listenAddress, Path pointListFile, Set<OutstationBehavior> behaviors) {}

@@ -1,11 +1,14 @@
 package io.interlock.simulator;
 
+import io.interlock.dnp3.pointlist.Dnp3Point;
+import io.interlock.dnp3.pointlist.Dnp3PointList;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
 import io.interlock.simulator.control.ControlServer;
+import io.interlock.simulator.dnp3.Dnp3StationDriver;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.grid.StateFile;
@@ -32,6 +35,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -49,6 +53,7 @@ public final class SimulatorProcess implements AutoCloseable {
 
     private final SimulatorConfiguration configuration;
     private final Map<Path, PointList> pointLists = new ConcurrentHashMap<>();
+    private final Map<Path, Dnp3PointList> dnp3PointLists = new ConcurrentHashMap<>();
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private Consumer<FieldEvent> eventListener = event -> {};
 
@@ -123,6 +128,15 @@ public final class SimulatorProcess implements AutoCloseable {
     private Function<Station, ProtocolDriver> createDriverFactory(HostedStation hosted) {
         NettyNetwork network =
                 NettyNetwork.createWithTls(locateTlsFiles(new Identity(Identity.Role.STATION, hosted.id())));
+        SimulatorConfiguration.Dnp3 dnp3 = hosted.dnp3();
+        if (dnp3 != null) {
+            List<Dnp3Point> points = dnp3PointLists
+                    .computeIfAbsent(dnp3.pointListFile(), Dnp3PointList::readFile)
+                    .getStation(hosted.id());
+            Network outstationNetwork = selectTlsVersion(network, dnp3.behaviors());
+            return station -> new Dnp3StationDriver(
+                    station, outstationNetwork, dnp3.listenAddress(), points, dnp3.behaviors(), InstantSource.system());
+        }
         SimulatorConfiguration.Iec104 iec104 = hosted.iec104();
         if (iec104 == null) {
             return station -> new ProtobufStationDriver(station, network, hosted.gateways());
@@ -130,8 +144,7 @@ public final class SimulatorProcess implements AutoCloseable {
         PointList.StationAddresses addresses = pointLists
                 .computeIfAbsent(iec104.pointListFile(), PointListCsv::readFile)
                 .getStation(hosted.id());
-        Network outstationNetwork =
-                iec104.behaviors().contains(OutstationBehavior.TLS_1_2) ? network.selectProtocols("TLSv1.2") : network;
+        Network outstationNetwork = selectTlsVersion(network, iec104.behaviors());
         return station -> new Iec104StationDriver(
                 station,
                 outstationNetwork,
@@ -139,6 +152,10 @@ public final class SimulatorProcess implements AutoCloseable {
                 addresses,
                 iec104.behaviors(),
                 InstantSource.system());
+    }
+
+    private static Network selectTlsVersion(NettyNetwork network, Set<OutstationBehavior> behaviors) {
+        return behaviors.contains(OutstationBehavior.TLS_1_2) ? network.selectProtocols("TLSv1.2") : network;
     }
 
     private SimulatorEnvironment createEnvironment(String threadName) {

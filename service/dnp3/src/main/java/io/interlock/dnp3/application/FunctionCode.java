@@ -28,6 +28,17 @@ public final class FunctionCode {
         return function >= RESPONSE && function <= AUTHENTICATION_RESPONSE;
     }
 
+    public static boolean isControl(int function) {
+        return function >= SELECT && function <= DIRECT_OPERATE_NO_RESPONSE;
+    }
+
+    /** Returns false for a confirmation, and for the forms of direct operation, freezing and authentication that get no response. */
+    public static boolean hasResponse(int function) {
+        boolean isSilentForm =
+                function >= DIRECT_OPERATE_NO_RESPONSE && function <= FREEZE_AT_TIME_NO_RESPONSE && function % 2 == 0;
+        return !isSilentForm && function != CONFIRM && function != AUTHENTICATION_REQUEST_NO_RESPONSE;
+    }
+
     public static boolean isAuthentication(int function) {
         return function == AUTHENTICATION_REQUEST
                 || function == AUTHENTICATION_REQUEST_NO_RESPONSE

@@ -5,6 +5,7 @@ import java.util.Set;
 
 /** The type of an object: a group, which says what it means, and one of the group's encodings. */
 public record ObjectVariation(int group, int variation) {
+    public static final int ANALOG_OUTPUT_GROUP = 41;
     public static final int TIME_GROUP = 50;
     public static final int COMMON_TIME_GROUP = 51;
     public static final int CLASS_GROUP = 60;
@@ -60,6 +61,11 @@ public record ObjectVariation(int group, int variation) {
     /** Returns the variation that requests the static values (class 0) or the events (1 to 3) of a class. */
     public static ObjectVariation ofClass(int classNumber) {
         return new ObjectVariation(CLASS_GROUP, classNumber + 1);
+    }
+
+    /** Returns true for a control relay output block and for an analog output block. */
+    public boolean isControl() {
+        return equals(RELAY_CONTROL) || (group == ANALOG_OUTPUT_GROUP && getBitCount() != UNKNOWN_SIZE);
     }
 
     public boolean isEvent() {

@@ -17,6 +17,10 @@ public record ResponsePart(
         return new ResponsePart(objects, 0, null);
     }
 
+    public ResponsePart withIndications(int addedIndications) {
+        return new ResponsePart(objects, indications | addedIndications, confirmationListener);
+    }
+
     public static ResponsePart ofError(InternalIndication error) {
         return new ResponsePart(new byte[0], error.getMask(), null);
     }

@@ -30,7 +30,7 @@ public record BehaviorSelection(List<String> items) {
             OutstationBehavior.UNSET_CLOCK);
 
     public BehaviorSelection {
-        items.forEach(item -> parseName(item, 0));
+        items.forEach(item -> parseName(item, Set.of()));
     }
 
     /** Returns at most one behavior of commands and one other variant. Successive indices cover every such pair. */
@@ -51,10 +51,15 @@ public record BehaviorSelection(List<String> items) {
     }
 
     public Set<OutstationBehavior> getBehaviors(String stationId, int stationIndex) {
+        return getBehaviors(stationId, mixBehaviors(stationIndex));
+    }
+
+    /** {@code mixedBehaviors} is what {@value #MIXED} means for this station. */
+    public Set<OutstationBehavior> getBehaviors(String stationId, Set<OutstationBehavior> mixedBehaviors) {
         Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
         for (String item : items) {
             if (parseStation(item).map(stationId::equals).orElse(true)) {
-                behaviors.addAll(parseName(item, stationIndex));
+                behaviors.addAll(parseName(item, mixedBehaviors));
             }
         }
         return behaviors;
@@ -74,10 +79,10 @@ public record BehaviorSelection(List<String> items) {
         return item.contains("=") ? Optional.of(item.substring(0, item.lastIndexOf('='))) : Optional.empty();
     }
 
-    private static Set<OutstationBehavior> parseName(String item, int stationIndex) {
+    private static Set<OutstationBehavior> parseName(String item, Set<OutstationBehavior> mixedBehaviors) {
         String name = CsvTable.normalizeName(item.substring(item.lastIndexOf('=') + 1));
         if (name.equals(MIXED)) {
-            return mixBehaviors(stationIndex);
+            return mixedBehaviors;
         }
         for (OutstationBehavior behavior : OutstationBehavior.values()) {
             if (CsvTable.normalizeName(behavior.name()).equals(name)) {

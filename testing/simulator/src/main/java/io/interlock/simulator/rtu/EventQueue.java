@@ -35,7 +35,11 @@ public final class EventQueue<E> {
     }
 
     public boolean hasUnsentEvent(Predicate<E> filter) {
-        return unsentEvents.stream().anyMatch(filter);
+        return findUnsentEvent(filter) != null;
+    }
+
+    public @Nullable E findUnsentEvent(Predicate<E> filter) {
+        return unsentEvents.stream().filter(filter).findFirst().orElse(null);
     }
 
     /** Returns the oldest unsent event that passes {@code filter}, which the caller sends in the frame with {@code frameIndex}. */

@@ -73,7 +73,25 @@ public enum OutstationBehavior {
     /** Gives the events of a commanded movement the cause 11, "return information caused by a remote command". */
     RETURN_INFORMATION,
     /** Has one event queue. A new TCP connection closes the previous one, and gets its unacknowledged events. */
-    SINGLE_SOCKET;
+    SINGLE_SOCKET,
+    /** Has one active connection and one event queue. The next connection gets the unacknowledged events. DNP3 has it by default. */
+    EXCLUSIVE_QUEUE,
+    /** DNP3: serves several masters at once, each from its own queue, which reports an overflow when it starts. */
+    QUEUE_PER_CONNECTION,
+    /** DNP3: each fragment fits into one frame, so most responses have several. */
+    SMALL_FRAGMENTS,
+    /** DNP3: events have the qualifier 0x27, and static values 0x28. */
+    UNUSUAL_QUALIFIERS,
+    /** DNP3: requests a confirmation of every response, also that to a select. */
+    CONFIRMED_RESPONSES,
+    /** DNP3: resets the link, and sends its fragments as confirmed user data. */
+    CONFIRMED_LINK,
+    /** DNP3: the times of status events are relative to a common time. */
+    RELATIVE_TIMES,
+    /** DNP3: events have no time. */
+    UNTIMED_EVENTS,
+    /** DNP3: sends all events unsolicited, and rejects the request to disable that. */
+    UNSOLICITED_EVENTS;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {
@@ -84,7 +102,7 @@ public enum OutstationBehavior {
         return settings;
     }
 
-    private static String getEventQueue(Set<OutstationBehavior> behaviors) {
+    public static String getEventQueue(Set<OutstationBehavior> behaviors) {
         if (evictsConnections(behaviors)) {
             return "exclusive";
         }
@@ -94,17 +112,19 @@ public enum OutstationBehavior {
     static boolean hasStationWideQueue(Set<OutstationBehavior> behaviors) {
         return behaviors.contains(STATION_WIDE_CACHE)
                 || behaviors.contains(SHARED_QUEUE)
-                || behaviors.contains(SINGLE_SOCKET);
+                || behaviors.contains(SINGLE_SOCKET)
+                || behaviors.contains(EXCLUSIVE_QUEUE);
     }
 
     static boolean evictsConnections(Set<OutstationBehavior> behaviors) {
         return behaviors.contains(SINGLE_ACTIVE_CONNECTION)
                 || behaviors.contains(STATION_WIDE_CACHE)
                 || behaviors.contains(REPEATED_REPLIES)
-                || behaviors.contains(SINGLE_SOCKET);
+                || behaviors.contains(SINGLE_SOCKET)
+                || behaviors.contains(EXCLUSIVE_QUEUE);
     }
 
-    static int getCacheAgeMs(Set<OutstationBehavior> behaviors) {
+    public static int getCacheAgeMs(Set<OutstationBehavior> behaviors) {
         if (behaviors.contains(STATION_WIDE_CACHE) || behaviors.contains(LAGGING_IMAGE)) {
             return 5_000;
         }
@@ -143,7 +163,7 @@ public enum OutstationBehavior {
 
     private Map<String, Object> getRequiredSettings() {
         return switch (this) {
-            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE, REPEATED_REPLIES, SINGLE_SOCKET ->
+            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE, REPEATED_REPLIES, SINGLE_SOCKET, EXCLUSIVE_QUEUE ->
                 Map.of("singleActiveConnection", true);
             case UNTAGGED_COMMANDS -> Map.of("commandTimeTags", false);
             case DIRECT_EXECUTE -> Map.of("directExecute", true);

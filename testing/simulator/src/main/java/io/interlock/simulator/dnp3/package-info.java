@@ -1,0 +1,2 @@
+/** The station side of DNP3. */
+package io.interlock.simulator.dnp3;
