@@ -47,6 +47,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Log time across a change of leader](log-time.md)
 - [Failures during a change of members](membership-changes.md)
 - [Demoting absent voters](voter-demotion.md)
+- [The log-only voter](log-only-voter.md)
 - [A leader that is slow but never silent](slow-leader.md)
 - [Model import](model-import.md)
 - [Mutation testing of the kernel](mutation.md)

@@ -38,6 +38,4 @@ an attribute of its endpoint objects, outside their identity. It thus follows ev
 `DemotionTest` has the scripted cases. Removing rule 1 from the leader or from the followers fails `commitsNothingOnTwoOfFiveDisks`. `RandomFaultsTest` loses two of five
 replicas at random, with delays of 5 to 200 ms, among its other faults.
 
-## Next
-
-The log-only voter for a small third site, and reads of the last committed tags and permits without a quorum, are not built.
+The third site can be a [log-only voter](log-only-voter.md).

@@ -54,12 +54,22 @@ function createUpgradeNote(statuses) {
   );
 }
 
+/** A log-only voter has no API. It is ready if any replica says so. */
+function listLogOnlyVoters(statuses) {
+  const members = statuses.flatMap((status) => status.members ?? []).filter((member) => member.isLogOnly);
+  return [...new Set(members.map((member) => member.replicaId))].map((id) => ({
+    id,
+    role: "LOG_ONLY",
+    ready: members.some((member) => member.replicaId === id && member.isReady),
+  }));
+}
+
 export function createHealthPage() {
   const upgradeNote = createElement("div");
   const replicaTable = createLiveTable("Replicas", REPLICA_COLUMNS, async () => {
     const statuses = await queryReplicas();
     updateChildren(upgradeNote, createUpgradeNote(statuses));
-    return statuses;
+    return [...statuses, ...listLogOnlyVoters(statuses)];
   });
   let shadowStations = null;
   const linkTable = createLiveTable("Station links, problems first", LINK_COLUMNS, async () => {

@@ -48,7 +48,7 @@ class FormatUpgradeTest {
     @Test
     void countsAnOlderLearnerAndAnOutdatedStatementAsBlockers() {
         List<ReplicationStatus.Member> members = Stream.of("r1", "r2", "r3", "r4")
-                .map(id -> new ReplicationStatus.Member(id, id, !id.equals("r4"), 0))
+                .map(id -> new ReplicationStatus.Member(id, id, !id.equals("r4"), 0, false, true))
                 .toList();
         ReplicationStatus status = new ReplicationStatus(
                 "r1", 1, ReplicationStatus.Role.LEADER, 1, "r1", true, "", 0, 0, 0, 0, 0, members);

@@ -75,4 +75,7 @@ public interface ReplicatedLog {
      * cannot read such an entry, so every member must run a later one. Thread-safe.
      */
     void enableDemotion(Duration delay);
+
+    /** While {@code isFull}, this replica accepts no entries from a leader, but still votes and sends its own. Thread-safe. */
+    void setStorageFull(boolean isFull);
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param leaderTimeoutMs how long a follower waits for a silent leader; heartbeats and elections scale with it
  * @param snapshotIntervalEntries the number of entries between snapshots
  * @param replacesHost whether an administrator has declared that this empty replica replaces the lost host of its id
+ * @param isLogOnly whether the replica keeps entries instead of a state, and leads only to hand over
  */
 public record ReplicationSettings(
         String replicaId,
@@ -21,7 +22,8 @@ public record ReplicationSettings(
         Map<String, String> seedAddresses,
         int leaderTimeoutMs,
         int snapshotIntervalEntries,
-        boolean replacesHost) {
+        boolean replacesHost,
+        boolean isLogOnly) {
     public static final int DEFAULT_LEADER_TIMEOUT_MS = 50;
     public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 50_000;
 
@@ -41,12 +43,13 @@ public record ReplicationSettings(
                 seedAddresses,
                 DEFAULT_LEADER_TIMEOUT_MS,
                 DEFAULT_SNAPSHOT_INTERVAL_ENTRIES,
+                false,
                 false);
     }
 
     public ReplicationSettings withHostReplacement() {
         return new ReplicationSettings(
-                replicaId, listenAddress, seedAddresses, leaderTimeoutMs, snapshotIntervalEntries, true);
+                replicaId, listenAddress, seedAddresses, leaderTimeoutMs, snapshotIntervalEntries, true, isLogOnly);
     }
 
     /** Returns this replica's entry in {@code seedAddresses}, or an empty text. */

@@ -31,6 +31,14 @@ public record ReplicationStatus(
         return leaderId == null && (role == Role.FOLLOWER || role == Role.CANDIDATE);
     }
 
+    /** Returns the other members that have a state. */
+    public List<String> listFullPeerIds() {
+        return members.stream()
+                .filter(member -> !member.isLogOnly() && !member.replicaId().equals(replicaId))
+                .map(Member::replicaId)
+                .toList();
+    }
+
     /** The part that a replica plays in consensus. */
     public enum Role {
         LEADER,
@@ -47,6 +55,9 @@ public record ReplicationStatus(
      * A member of the cluster.
      *
      * @param lagEntries the committed entries that the member has not acknowledged; known on the leader, 0 elsewhere
+     * @param isLogOnly false if the member has not been connected since this replica started
+     * @param isReady whether the member is connected, votes, has caught up and accepts entries
      */
-    public record Member(String replicaId, String address, boolean isVoter, long lagEntries) {}
+    public record Member(
+            String replicaId, String address, boolean isVoter, long lagEntries, boolean isLogOnly, boolean isReady) {}
 }

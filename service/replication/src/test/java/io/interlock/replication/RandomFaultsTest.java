@@ -29,6 +29,7 @@ class RandomFaultsTest {
     private boolean isChangingMembership;
     private boolean hasShortFaults;
     private boolean isDemoting;
+    private boolean hasLogOnlyVoter;
 
     static LongStream listSeeds() {
         return listSeeds(100);
@@ -74,6 +75,17 @@ class RandomFaultsTest {
         runSimulation(seed);
     }
 
+    /** Includes the checks that the voter sends no snapshot: a replica that installed one would lack the state. */
+    @ParameterizedTest
+    @MethodSource("listFewSeeds")
+    void keepsOneHistoryWithALogOnlyVoter(long seed) {
+        hasLogOnlyVoter = true;
+        isDemoting = seed % 3 == 2;
+        isChangingMembership = seed % 7 == 6;
+        hasShortFaults = seed % 4 == 3;
+        runSimulation(seed);
+    }
+
     /** A demotion reaches only a suspect voter and the demoted one, which has the longest log and cannot lead. */
     @Test
     void electsALeaderBesideAnUncommittedDemotion() {
@@ -89,6 +101,9 @@ class RandomFaultsTest {
         cluster = new SimulatedLogCluster(
                 seed, isChangingMembership || isDemoting ? 5 : new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
         random = cluster.world.createRandom();
+        if (hasLogOnlyVoter) {
+            cluster.logOnlyIds.add("r" + random.nextInt(1, 4));
+        }
         cluster.demotionDelay = isDemoting ? Duration.ofMillis(random.nextInt(5, 200)) : null;
         cluster.isExpectedFailure = message -> message.endsWith("Input/output error");
         cluster.snapshotIntervalEntries = random.nextInt(20, 400);
@@ -96,7 +111,7 @@ class RandomFaultsTest {
         cluster.installDurationNs = random.nextInt(100) * SimulatedLogCluster.MILLISECOND_NS;
         cluster.world.setLatency(50_000, random.nextBoolean() ? 500_000 : 10_000_000);
         if (hasShortFaults) {
-            startWithFastSuspicion(seed % 3 == 2 && !isDemoting);
+            startWithFastSuspicion(seed % 3 == 2 && !isDemoting && !hasLogOnlyVoter);
         } else {
             cluster.startAll();
         }
@@ -245,6 +260,9 @@ class RandomFaultsTest {
     }
 
     private void checkReadBarrier(SimulatedLogMember replica) {
+        if (replica.isLogOnly) {
+            return;
+        }
         replica.process.execute(() -> {
             int committedCount = cluster.history.getEntryCount();
             var unused = replica.log.awaitReadBarrier().thenRun(() -> {

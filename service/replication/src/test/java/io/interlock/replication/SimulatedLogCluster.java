@@ -44,6 +44,9 @@ final class SimulatedLogCluster {
     /** The replicas that start with the wire format of release 4.0.0. */
     final Set<String> legacyIds = new HashSet<>();
 
+    /** The replicas that start as log-only voters. */
+    final Set<String> logOnlyIds = new HashSet<>();
+
     /** Called when any replica has applied an entry that none had applied before. */
     Runnable commitListener = () -> {};
 
@@ -79,7 +82,8 @@ final class SimulatedLogCluster {
     SimulatedLogMember startReplica(String id, String address) {
         Map<String, String> seeds = new TreeMap<>(seedAddresses);
         seeds.put(id, address);
-        var settings = new ReplicationSettings(id, address, seeds, leaderTimeoutMs, snapshotIntervalEntries, false);
+        var settings = new ReplicationSettings(
+                id, address, seeds, leaderTimeoutMs, snapshotIntervalEntries, false, logOnlyIds.contains(id));
         SimulatedLogMember replica = new SimulatedLogMember(this, settings, getDisk(id));
         replicas.put(id, replica);
         if (demotionDelay != null) {
@@ -113,6 +117,13 @@ final class SimulatedLogCluster {
     void pauseReplica(SimulatedLogMember replica, long durationMs) {
         replica.process.pause();
         world.schedule(durationMs * MILLISECOND_NS, replica.process::resume);
+    }
+
+    /** Returns the voter's files that hold compacted entries. */
+    long countRetainedFiles(String id) {
+        return getDisk(id).copyFiles().keySet().stream()
+                .filter(name -> name.startsWith("retained-"))
+                .count();
     }
 
     void isolateReplica(String id) {
@@ -161,8 +172,8 @@ final class SimulatedLogCluster {
     /** Waits until every live replica is ready and has applied an entry that is not committed yet. */
     long awaitConvergence() {
         int entryCount = history.getEntryCount();
-        return waitUntil(() ->
-                listLiveReplicas().stream().allMatch(replica -> replica.isReady() && replica.entryCount > entryCount));
+        return waitUntil(() -> listLiveReplicas().stream()
+                .allMatch(replica -> replica.isReady() && (replica.isLogOnly || replica.entryCount > entryCount)));
     }
 
     void awaitSuccess(CompletableFuture<Void> request) {

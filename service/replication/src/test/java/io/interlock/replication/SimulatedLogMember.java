@@ -20,6 +20,10 @@ import java.util.concurrent.Executor;
 final class SimulatedLogMember implements LogListener {
     final String id;
     final SimulatedProcess process;
+
+    /** A log-only member ignores payloads, and never appends. */
+    final boolean isLogOnly;
+
     /** The tasks of the application loop while it hangs, or null. */
     List<Runnable> blockedTasks;
 
@@ -49,6 +53,7 @@ final class SimulatedLogMember implements LogListener {
     SimulatedLogMember(SimulatedLogCluster cluster, ReplicationSettings settings, SimulatedStorage disk) {
         this.cluster = cluster;
         id = settings.replicaId();
+        isLogOnly = settings.isLogOnly();
         process = cluster.world.startProcess(id);
         Network network = process.createNetwork(new Identity(Identity.Role.REPLICA, id));
         Executor diskExecutor = disk.createExecutor(process);
@@ -96,6 +101,9 @@ final class SimulatedLogMember implements LogListener {
         if (applyFailure != null) {
             throw applyFailure;
         }
+        if (isLogOnly) {
+            return;
+        }
         assertThat(isInstalling).isFalse();
         lastPayload = payload;
         stateHash = 31 * stateHash + index + Arrays.hashCode(payload);
@@ -116,7 +124,7 @@ final class SimulatedLogMember implements LogListener {
         if (isLeaderChecked) {
             cluster.history.checkLeader(term);
         }
-        leaderTerm = term;
+        leaderTerm = isLogOnly ? 0 : term;
         nextSequence = 0;
     }
 

@@ -91,6 +91,9 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--replicas", description = "3 or 5.")
     int replicaCount = 5;
 
+    @Option(names = "--log-only-voter", description = "As for up.")
+    boolean hasLogOnlyVoter;
+
     @Option(names = "--iec104-percent", description = "The share of stations that speak IEC 60870-5-104.")
     int iec104Percent = 50;
 
@@ -185,6 +188,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 seed,
                 stationCount,
                 replicaCount,
+                hasLogOnlyVoter,
                 iec104Percent,
                 proxyPercent,
                 iec104Behaviors,

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param caCertificate path of the PEM certificate to trust, if the URLs are HTTPS
  * @param caCertificatePem the content of that file, for clients on other machines
  * @param stationCertificates the TLS files of each external station that uses TLS
+ * @param logOnlyVoter the member that is none of {@code replicas}, because it serves only health checks and metrics
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
@@ -26,7 +27,8 @@ public record ClusterFile(
         @Nullable String caCertificate,
         @Nullable String caCertificatePem,
         List<String> shadowStations,
-        Map<String, StationCertificate> stationCertificates) {
+        Map<String, StationCertificate> stationCertificates,
+        @Nullable Replica logOnlyVoter) {
     public static final String FILE_NAME = "cluster.json";
 
     /** The account of the SCADA proxies. */

@@ -30,6 +30,7 @@ public record ServiceStatus(
         supportedFormatLevel = Math.max(supportedFormatLevel, FormatLevel.OLDEST);
     }
 
-    /** A member of the cluster. Only the leader reports {@code lagEntries}. */
-    public record Member(String replicaId, String address, boolean isVoter, long lagEntries) {}
+    /** A member of the cluster. Only the leader reports {@code lagEntries}, and release 4.0.0 neither of the last two. */
+    public record Member(
+            String replicaId, String address, boolean isVoter, long lagEntries, boolean isLogOnly, boolean isReady) {}
 }

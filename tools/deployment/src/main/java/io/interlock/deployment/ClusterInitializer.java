@@ -68,7 +68,7 @@ public final class ClusterInitializer {
                     directory.getReplicaFile(replica),
                     configuration -> configuration
                             .putNull("peerListenAddress")
-                            .putPOJO("peers", mapAddresses(Host::getPeerAddress))
+                            .putPOJO("peers", mapAddresses(deployment.replicas(), Host::getPeerAddress))
                             .put("gatewayAddress", replica.getLinkAddress())
                             .withObjectProperty("http")
                             .put("address", replica.getHttpAddress())
@@ -79,7 +79,7 @@ public final class ClusterInitializer {
                     directory.getGatewayFile(gateway),
                     configuration -> configuration
                             .put("stationAddress", gateway.getLinkAddress())
-                            .putPOJO("replicas", mapAddresses(Host::getLinkAddress))
+                            .putPOJO("replicas", mapAddresses(deployment.listFullReplicas(), Host::getLinkAddress))
                             .put("metricsAddress", gateway.getHttpAddress()));
         }
         writeStationGateways();
@@ -93,7 +93,7 @@ public final class ClusterInitializer {
     }
 
     private List<String> listReplicaUrls() {
-        return deployment.replicas().stream().map(deployment::getUrl).toList();
+        return deployment.listFullReplicas().stream().map(deployment::getUrl).toList();
     }
 
     private void writeStationGateways() {
@@ -113,7 +113,7 @@ public final class ClusterInitializer {
                 replica.id(),
                 Path.of("data"),
                 TLS_DIRECTORY,
-                mapAddresses(Host::getPeerAddress),
+                mapAddresses(deployment.replicas(), Host::getPeerAddress),
                 replica.getLinkAddress(),
                 http,
                 null,
@@ -124,10 +124,15 @@ public final class ClusterInitializer {
                 null,
                 null,
                 null,
-                clusterId);
+                clusterId,
+                deployment.isLogOnly(replica) ? true : null);
         Path file = directory.getReplicaFile(replica);
         Json.write(file, configuration);
-        JvmOptions.writeForReplica(file, deployment, model);
+        if (deployment.isLogOnly(replica)) {
+            JvmOptions.writeForLogOnlyVoter(file, deployment);
+        } else {
+            JvmOptions.writeForReplica(file, deployment, model);
+        }
         issuer.writeTlsFiles(file.resolveSibling(TLS_DIRECTORY), List.of(identity), List.of(replica.hostName()));
     }
 
@@ -140,7 +145,7 @@ public final class ClusterInitializer {
                         TLS_DIRECTORY,
                         Path.of("data"),
                         gateway.getLinkAddress(),
-                        mapAddresses(Host::getLinkAddress),
+                        mapAddresses(deployment.listFullReplicas(), Host::getLinkAddress),
                         gateway.getHttpAddress(),
                         null,
                         null));
@@ -169,8 +174,8 @@ public final class ClusterInitializer {
         }
     }
 
-    private Map<String, String> mapAddresses(Function<Host, String> addressGetter) {
-        return new TreeMap<>(deployment.replicas().stream().collect(Collectors.toMap(Host::id, addressGetter)));
+    private static Map<String, String> mapAddresses(List<Host> replicas, Function<Host, String> addressGetter) {
+        return new TreeMap<>(replicas.stream().collect(Collectors.toMap(Host::id, addressGetter)));
     }
 
     static boolean isLargeModel(ModelDefinition model) {

@@ -13,6 +13,7 @@ import io.interlock.protocol.codec.FileAccess;
 import io.interlock.replica.archiving.ArchiveSalvager;
 import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.replication.consensus.ReplicatedLogs;
+import io.interlock.replication.storage.FileStorage;
 import io.interlock.replication.storage.StoredState;
 import io.interlock.server.process.ClusterIdFile;
 import io.interlock.server.process.ReplicaConfiguration;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new cluster incarnation when the majority's disks are lost. The incarnation is the wall time, because a
@@ -59,23 +61,52 @@ public final class ClusterRecovery {
         long incarnation = System.currentTimeMillis();
         for (ReplicaConfiguration replica : replicas) {
             byte[] snapshot = restoreArchive(backupFile, replica.dataDirectory());
-            // An audit requires both stores.
-            ReplicaStores.openHistory(replica.dataDirectory(), Duration.ofDays(1), Long.MAX_VALUE)
-                    .close();
+            if (replica.runsLogOnly()) {
+                FileAccess.deleteRecursively(replica.dataDirectory().resolve(Archive.DIRECTORY_NAME));
+            } else {
+                // An audit requires both stores.
+                ReplicaStores.openHistory(replica.dataDirectory(), Duration.ofDays(1), Long.MAX_VALUE)
+                        .close();
+            }
             ClusterIdFile.verifyOrCreate(replica);
             ReplicatedLogs.bootstrap(replica.createLogStorage(), replica.id(), incarnation, members, snapshot);
         }
         return incarnation;
     }
 
-    /** Reports the logs of the stopped {@code replica} and the reachable ones, and throws unless it is the one to recover. */
-    public static void checkSurvivor(ReplicaConfiguration replica, Consumer<String> reporter) {
+    /** Reports the logs of the stopped {@code replica} and the reachable ones, and throws unless it is the one to recover.
+     * {@code voterDirectory} is the data directory of a stopped log-only voter, whose later entries the recovery would add. */
+    public static void checkSurvivor(
+            ReplicaConfiguration replica, @Nullable Path voterDirectory, Consumer<String> reporter) {
+        if (replica.runsLogOnly()) {
+            throw new InvalidInputException(
+                    replica.id()
+                            + " is a log-only voter, which has no state; recover a full replica, and pass this data directory as --voter-data");
+        }
         StoredState log = ReplicatedLogs.inspectLog(replica.createLogStorage());
         ClusterIdFile.verifyOrCreate(replica);
         SurvivorSurvey survey = SurvivorSurvey.surveyReplicas(replica, log);
         survey.describeLogs().forEach(reporter);
         survey.requireLatestLog();
         checkArchive(replica, log);
+        if (voterDirectory != null) {
+            long byteCount = ReplicatedLogs.importEntries(
+                    replica.createLogStorage(), openVoterLog(voterDirectory), /* isDryRun= */ true);
+            reporter.accept(
+                    byteCount == 0
+                            ? "The log-only voter has no later entries."
+                            : "The log-only voter adds %d MB of entries. For its next start, %s needs twice that in addition to its usual heap."
+                                    .formatted(Math.ceilDiv(byteCount, 1_000_000), replica.id()));
+        }
+    }
+
+    private static FileStorage openVoterLog(Path dataDirectory) {
+        Path logDirectory = dataDirectory.resolve(ReplicaConfiguration.LOG_DIRECTORY_NAME);
+        if (!Files.isDirectory(logDirectory)) {
+            throw new InvalidInputException("--voter-data is " + dataDirectory
+                    + ", expected a data directory, which contains " + ReplicaConfiguration.LOG_DIRECTORY_NAME);
+        }
+        return new FileStorage(logDirectory);
     }
 
     /** Throws unless {@code replica} holds every archive entry before its {@code log}, and so can start without a peer. */
@@ -102,8 +133,13 @@ public final class ClusterRecovery {
     }
 
     /** Makes the stopped {@code replica} the only member, and returns the incarnation. */
-    public static long forceRecovery(ReplicaConfiguration replica, Consumer<String> reporter) {
-        checkSurvivor(replica, reporter);
+    public static long forceRecovery(
+            ReplicaConfiguration replica, @Nullable Path voterDirectory, Consumer<String> reporter) {
+        checkSurvivor(replica, voterDirectory, reporter);
+        if (voterDirectory != null) {
+            ReplicatedLogs.importEntries(
+                    replica.createLogStorage(), openVoterLog(voterDirectory), /* isDryRun= */ false);
+        }
         long incarnation = System.currentTimeMillis();
         ReplicatedLogs.forceRecovery(replica.createLogStorage(), incarnation);
         return incarnation;

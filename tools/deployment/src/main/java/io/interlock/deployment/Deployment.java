@@ -2,6 +2,7 @@ package io.interlock.deployment;
 
 import static io.interlock.core.Ranges.checkRange;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
 import io.interlock.transport.Addresses;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param simulator the host of the field simulator, or null for real stations
  * @param leaderTimeoutMs how long followers wait for a silent leader, or null for the default
+ * @param logOnlyVoter the id of the one of {@code replicas} that only stores the log and votes, or null
  */
 public record Deployment(
         int format,
@@ -22,7 +24,8 @@ public record Deployment(
         List<Host> gateways,
         @Nullable Host simulator,
         boolean https,
-        @Nullable Integer leaderTimeoutMs) {
+        @Nullable Integer leaderTimeoutMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String logOnlyVoter) {
     public static final int FORMAT = 1;
 
     public Deployment {
@@ -31,6 +34,10 @@ public record Deployment(
         }
         if (replicas.size() != 3 && replicas.size() != 5) {
             throw new InvalidInputException("a cluster needs 3 or 5 replicas, found " + replicas.size());
+        }
+        if (logOnlyVoter != null
+                && replicas.stream().noneMatch(replica -> replica.id().equals(logOnlyVoter))) {
+            throw new InvalidInputException("logOnlyVoter is " + logOnlyVoter + ", which is none of the replicas");
         }
         if (gateways.isEmpty()) {
             throw new InvalidInputException("a cluster needs at least 1 gateway");
@@ -79,6 +86,15 @@ public record Deployment(
         String formatAddress(int port) {
             return (hostName.contains(":") ? "[" + hostName + "]" : hostName) + ":" + port;
         }
+    }
+
+    public boolean isLogOnly(Host replica) {
+        return replica.id().equals(logOnlyVoter);
+    }
+
+    /** Returns the replicas that serve clients and gateways. */
+    public List<Host> listFullReplicas() {
+        return replicas.stream().filter(replica -> !isLogOnly(replica)).toList();
     }
 
     public String getUrl(Host replica) {

@@ -136,6 +136,14 @@ final class JvmOptions {
                         + "-Xms%dm\n".formatted(heapMb));
     }
 
+    /** Its heap holds the recent entries, whatever the model. */
+    static void writeForLogOnlyVoter(Path configurationFile, Deployment deployment) {
+        writeOptions(
+                configurationFile,
+                COLLECTOR_OPTIONS + COMPILER_OPTIONS + LOW_INLINING_OPTIONS + formatCompilerThreadOption(deployment)
+                        + "-Xmn32m\n-Xms256m\n-Xmx768m\n");
+    }
+
     static void writeForService(Path configurationFile, Deployment deployment, ModelDefinition model) {
         int heapMb = computeTargetHeapMb(model);
         writeOptions(

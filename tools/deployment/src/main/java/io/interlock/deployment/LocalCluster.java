@@ -119,7 +119,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Each start first restores the direct addresses, so the sites are not stored with the cluster. */
     private void addSiteProxies(Deployment deployment) {
         ProxiedLinks links = new ProxiedLinks(network, ports, deployment.replicas());
-        for (Deployment.Host replica : deployment.replicas()) {
+        for (Deployment.Host replica : deployment.listFullReplicas()) {
             proxyUrlByReplica.put(
                     replica.id(),
                     deployment.getUrl(replica).replace(replica.getHttpAddress(), links.addClientProxy(replica)));
@@ -132,7 +132,8 @@ public final class LocalCluster implements AutoCloseable {
         }
         for (Deployment.Host gateway : deployment.gateways()) {
             ClusterInitializer.editConfiguration(
-                    directory.getGatewayFile(gateway), configuration -> links.configureGateway(gateway, configuration));
+                    directory.getGatewayFile(gateway),
+                    configuration -> links.configureGateway(gateway, deployment.logOnlyVoter(), configuration));
         }
     }
 

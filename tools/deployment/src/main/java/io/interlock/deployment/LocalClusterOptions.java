@@ -35,6 +35,7 @@ public final class LocalClusterOptions {
     boolean isManualField;
     boolean isHttps;
     boolean isShadow;
+    boolean hasLogOnlyVoter;
     boolean hasScadaProxy;
 
     @Nullable
@@ -56,6 +57,11 @@ public final class LocalClusterOptions {
 
     public LocalClusterOptions withReplicas(@Nullable Integer count) {
         replicaCount = count;
+        return this;
+    }
+
+    public LocalClusterOptions withLogOnlyVoter(boolean isEnabled) {
+        hasLogOnlyVoter = isEnabled;
         return this;
     }
 

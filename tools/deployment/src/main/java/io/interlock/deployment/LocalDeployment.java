@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the files of a loopback cluster, or checks that the options agree with the cluster that is stored. */
 public final class LocalDeployment {
+    /** The one replica at the third site of a {@link ProxyNetwork}. */
+    public static final String LOG_ONLY_VOTER_ID = "r3";
+
     private static final String LOOPBACK = "127.0.0.1";
 
     /** With fewer cores, the processes of a whole cluster preempt each other for longer than the default timeout. */
@@ -56,6 +59,11 @@ public final class LocalDeployment {
                 deployment.gateways().size());
         checkUnchanged(directory, "--leader-timeout-ms", options.leaderTimeoutMs, deployment.leaderTimeoutMs());
         checkUnchanged(directory, "--https", options.isHttps || deployment.https(), deployment.https());
+        checkUnchanged(
+                directory,
+                "--log-only-voter",
+                options.hasLogOnlyVoter ? LOG_ONLY_VOTER_ID : null,
+                deployment.logOnlyVoter());
         Deployment relocated = new Deployment(
                 deployment.format(),
                 deployment.replicas().stream()
@@ -66,7 +74,8 @@ public final class LocalDeployment {
                         .toList(),
                 reserveHost(simulator, ports),
                 deployment.https(),
-                deployment.leaderTimeoutMs());
+                deployment.leaderTimeoutMs(),
+                deployment.logOnlyVoter());
         new ClusterInitializer(directory, relocated, model).updateAddresses();
         return relocated;
     }
@@ -100,7 +109,8 @@ public final class LocalDeployment {
                 createHosts("g", Objects.requireNonNullElse(options.gatewayCount, 2), ports),
                 createHost("simulator", ports),
                 options.isHttps,
-                selectLeaderTimeoutMs(options.leaderTimeoutMs));
+                selectLeaderTimeoutMs(options.leaderTimeoutMs),
+                options.hasLogOnlyVoter ? LOG_ONLY_VOTER_ID : null);
     }
 
     private static List<Host> createHosts(String idPrefix, int count, PortAllocator ports) {

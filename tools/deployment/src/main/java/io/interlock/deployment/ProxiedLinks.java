@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites the configurations of a loopback cluster, so that every link to a replica passes through a {@link ProxyNetwork}. */
 public final class ProxiedLinks {
@@ -34,8 +35,11 @@ public final class ProxiedLinks {
                 .put(peer.id(), peer.equals(replica) ? replica.getPeerAddress() : addProxy(replica.id(), peer, port)));
     }
 
-    public void configureGateway(Host gateway, ObjectNode configuration) {
+    public void configureGateway(Host gateway, @Nullable String logOnlyVoter, ObjectNode configuration) {
         for (Host replica : peerPortByReplica.keySet()) {
+            if (replica.id().equals(logOnlyVoter)) {
+                continue;
+            }
             int port = Addresses.parse(replica.getLinkAddress()).getPort();
             configuration.withObjectProperty("replicas").put(replica.id(), addProxy(gateway.id(), replica, port));
         }

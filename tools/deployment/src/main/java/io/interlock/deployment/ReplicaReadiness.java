@@ -77,6 +77,11 @@ final class ReplicaReadiness {
     }
 
     private static String describeProblem(ServiceStatus status, List<StationLink> links) {
+        for (ServiceStatus.Member member : status.members()) {
+            if (member.isLogOnly() && !member.isReady()) {
+                return "the log-only voter " + member.replicaId() + " is not ready";
+            }
+        }
         int freshCount = StationLink.countFresh(links);
         return status.ready() && status.detail().isEmpty() && freshCount == links.size()
                 ? ""

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -130,13 +131,12 @@ public final class SimulatedField {
                 .getAuthorityDirectory()
                 .resolve(CertificateIssuer.CERTIFICATE_FILE_NAME)
                 .toAbsolutePath();
+        Function<Host, ClusterFile.Replica> describeReplica = host -> new ClusterFile.Replica(
+                host.id(),
+                proxyUrlByReplica.getOrDefault(host.id(), deployment.getUrl(host)),
+                pidLookup.applyAsLong(host.id()));
         return new ClusterFile(
-                deployment.replicas().stream()
-                        .map(host -> new ClusterFile.Replica(
-                                host.id(),
-                                proxyUrlByReplica.getOrDefault(host.id(), deployment.getUrl(host)),
-                                pidLookup.applyAsLong(host.id())))
-                        .toList(),
+                deployment.listFullReplicas().stream().map(describeReplica).toList(),
                 deployment.gateways().stream()
                         .map(host -> new ClusterFile.Gateway(
                                 host.id(), pidLookup.applyAsLong(host.id()), wiring.getProxyAddresses(host.id())))
@@ -149,6 +149,11 @@ public final class SimulatedField {
                         ? new String(FileAccess.readBytes(caCertificate, Json.MAX_FILE_BYTES), StandardCharsets.UTF_8)
                         : null,
                 wiring.getShadowStations(),
-                wiring.getStationCertificates());
+                wiring.getStationCertificates(),
+                deployment.replicas().stream()
+                        .filter(deployment::isLogOnly)
+                        .map(describeReplica)
+                        .findAny()
+                        .orElse(null));
     }
 }

@@ -68,7 +68,7 @@ public record SurvivorSurvey(
         failures.keySet().removeAll(otherLogs.keySet());
         return new SurvivorSurvey(
                 replica.id(),
-                new LogEnd(log.getHardState().incarnation(), log.getLastPosition(), false),
+                new LogEnd(log.getHardState().incarnation(), log.getLastPosition(), false, false),
                 otherLogs,
                 failures);
     }
@@ -94,10 +94,20 @@ public record SurvivorSurvey(
         });
         otherLogs.entrySet().stream()
                 .filter(entry -> entry.getValue().isAfter(ownLog))
-                .reduce((first, second) -> second.getValue().isAfter(first.getValue()) ? second : first)
+                .reduce((first, second) -> isPreferred(second.getValue(), first.getValue()) ? second : first)
                 .ifPresent(latest -> {
+                    if (latest.getValue().isLogOnly()) {
+                        throw new InvalidInputException(
+                                "the log-only voter %s has a later log than %s; stop it, copy its data directory to this host, and pass that as --voter-data"
+                                        .formatted(latest.getKey(), replicaId));
+                    }
                     throw new InvalidInputException("%s has a later log than %s; stop %s, and recover it instead"
                             .formatted(latest.getKey(), replicaId, latest.getKey()));
                 });
+    }
+
+    /** The entries of a log-only voter continue only a log that is recent enough, so the best full replica comes first. */
+    private static boolean isPreferred(LogEnd log, LogEnd other) {
+        return log.isLogOnly() == other.isLogOnly() ? log.isAfter(other) : other.isLogOnly();
     }
 }

@@ -35,6 +35,9 @@ public enum AlarmCode {
     /** The proxy has dropped status events that the SCADA had not acknowledged. */
     @SinceLevel(5)
     SCADA_EVENTS_MISSED(false, Alarm.Priority.MEDIUM),
+    /** The disk of a log-only voter is almost full. */
+    @SinceLevel(5)
+    REPLICA_DISK_LOW(false, Alarm.Priority.HIGH),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
     UNRECOGNIZED(false, Alarm.Priority.LOW);
@@ -64,6 +67,7 @@ public enum AlarmCode {
                 || this == GATEWAY_LOST
                 || this == GATEWAY_DISK_FAILED
                 || this == REPLICA_LOST
+                || this == REPLICA_DISK_LOW
                 || this == COMMON_ADDRESS_LOST;
     }
 

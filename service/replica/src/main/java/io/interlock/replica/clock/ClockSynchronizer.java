@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * last probe of each peer, so a replica that receives the first entry of a term already has a bound of that term.
  */
 public final class ClockSynchronizer {
+    public static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
     /** Exceeds a round trip between sites. */
     private static final long BOUND_TIMEOUT_NS = MILLISECONDS.toNanos(100);
 

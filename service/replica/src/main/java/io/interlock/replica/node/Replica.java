@@ -58,7 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements LogListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(20);
-    private static final long CLOCK_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
     private static final long CONTEXT_REFRESH_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long FIELD_SUMMARY_INTERVAL_NS = SECONDS.toNanos(1);
 
@@ -78,6 +78,7 @@ public final class Replica implements LogListener {
     private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
     private final ObservationRecorder observations;
+
     private final ReplicaService service;
     private final List<Cancellable> tasks = new ArrayList<>();
 
@@ -110,7 +111,7 @@ public final class Replica implements LogListener {
                 environment.backgroundExecutor(),
                 environment.archive(),
                 this::sendMessage,
-                this::listPeerIds,
+                () -> environment.log().getStatus().listFullPeerIds(),
                 environment.log()::getReceivedChunkCount);
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(loop, environment.log(), gateways, this::sendMessage);
@@ -140,7 +141,8 @@ public final class Replica implements LogListener {
         EventLoop loop = environment.stateLoop();
         replica.tasks.addAll(replica.gateways.start());
         replica.tasks.add(loop.schedulePeriodically(TICK_INTERVAL_NS, replica::runTick));
-        replica.tasks.add(loop.schedulePeriodically(CLOCK_PROBE_INTERVAL_NS, replica.clockSynchronizer::sendProbe));
+        replica.tasks.add(
+                loop.schedulePeriodically(ClockSynchronizer.PROBE_INTERVAL_NS, replica.clockSynchronizer::sendProbe));
         replica.tasks.add(loop.schedulePeriodically(
                 FIELD_SUMMARY_INTERVAL_NS,
                 () -> replica.context.committed().execute(replica.statusTracker::publishFieldSummary)));
@@ -409,6 +411,11 @@ public final class Replica implements LogListener {
                                         - response.request().sentNs());
                 clockSynchronizer.handleResponse(response);
                 handleNewBound();
+            }
+            case PeerMessage.DiskReport report -> {
+                if (sequencer != null) {
+                    MemberMonitor.handleDiskReport(sequencer, senderId, report.isLow());
+                }
             }
             case PeerMessage.GatewayContact contact -> gatewayFailover.handleContact(senderId);
             case PeerMessage.ArchiveRequest request -> {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = PeerMessage.BoundRequest.class, name = "boundRequest"),
     @JsonSubTypes.Type(value = PeerMessage.ClockResponse.class, name = "clockResponse"),
     @JsonSubTypes.Type(value = PeerMessage.GatewayContact.class, name = "gatewayContact"),
+    @JsonSubTypes.Type(value = PeerMessage.DiskReport.class, name = "diskReport"),
     @JsonSubTypes.Type(value = PeerMessage.ArchiveRequest.class, name = "archiveRequest"),
     @JsonSubTypes.Type(value = PeerMessage.ArchiveResponse.class, name = "archiveResponse")
 })
@@ -63,6 +64,10 @@ public sealed interface PeerMessage {
 
     /** Tells the leader that a gateway reaches the sender, in case none reaches the leader. */
     record GatewayContact() implements PeerMessage {}
+
+    /** Tells the leader whether the disk of a log-only voter is almost full. */
+    @SinceLevel(5)
+    record DiskReport(boolean isLow) implements PeerMessage {}
 
     /** Asks for the archive entries that follow {@code afterVersion}, up to {@code lastVersion}. */
     record ArchiveRequest(long afterVersion, long lastVersion) implements PeerMessage {}

@@ -16,11 +16,12 @@ import io.interlock.transport.Cancellable;
 import java.time.Duration;
 import java.util.List;
 
-/** Keeps the alarm REPLICA_LOST equal to the members from which the leader has not heard for 5 s, and enables their demotion. */
+/** Keeps the alarm REPLICA_LOST equal to the members from which the leader has not heard for 5 s, and enables their demotion. Also raises REPLICA_DISK_LOW. */
 public final class MemberMonitor {
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(5);
     private static final Duration DEMOTION_DELAY = Duration.ofMinutes(1);
     private static final int DEMOTION_FORMAT_LEVEL = 5;
+    private static final int DISK_ALARM_FORMAT_LEVEL = 5;
     private static final long CHECK_INTERVAL_NS = SECONDS.toNanos(1);
 
     private final ReplicaContext context;
@@ -41,6 +42,31 @@ public final class MemberMonitor {
                 .schedulePeriodically(CHECK_INTERVAL_NS, new MemberMonitor(context, sequencer, peers)::checkMembers);
     }
 
+    /** Raises or withdraws the alarm for the log-only voter {@code replicaId}. */
+    public static void handleDiskReport(Sequencer sequencer, String replicaId, boolean isLow) {
+        InterlockState state = sequencer.getSpeculativeState();
+        if (state.getFormatLevel() < DISK_ALARM_FORMAT_LEVEL
+                || isLow == listLowDisks(state).contains(replicaId)) {
+            return;
+        }
+        sequencer.submitAlarmChange(
+                isLow
+                        ? AlarmChange.createRaise(
+                                AlarmCode.REPLICA_DISK_LOW,
+                                Alarm.NO_STATION,
+                                List.of(),
+                                List.of(replicaId),
+                                "The disk of the log-only voter %s is almost full. Once it is, that voter counts for no commit. Bring the absent replicas back, or enlarge the disk."
+                                        .formatted(replicaId))
+                        : AlarmChange.createWithdrawal(
+                                AlarmCode.REPLICA_DISK_LOW, Alarm.NO_STATION, List.of(), List.of(replicaId)));
+    }
+
+    private static List<String> listLowDisks(InterlockState state) {
+        Alarm alarm = state.findAlarm(AlarmCode.REPLICA_DISK_LOW, Alarm.NO_STATION);
+        return alarm == null ? List.of() : alarm.elements();
+    }
+
     private void checkMembers() {
         InterlockState state = sequencer.getSpeculativeState();
         if (context.committed().getPublishedFormatLevel() >= DEMOTION_FORMAT_LEVEL) {
@@ -48,6 +74,11 @@ public final class MemberMonitor {
         }
         long sinceNs = context.getLoop().getMonotonicTimeNs() - SILENCE_TIMEOUT_NS;
         ReplicationStatus status = context.environment().log().getStatus();
+        for (String id : listLowDisks(state)) {
+            if (status.members().stream().noneMatch(member -> member.replicaId().equals(id))) {
+                handleDiskReport(sequencer, id, /* isLow= */ false);
+            }
+        }
         List<String> silentIds = status.members().stream()
                 .map(ReplicationStatus.Member::replicaId)
                 .filter(id -> !id.equals(status.replicaId()) && !peers.hasMessageSince(id, sinceNs))

@@ -142,4 +142,9 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     public void onFatalError(String message, Throwable cause) {
         listener.onFatalError(message, cause);
     }
+
+    @Override
+    public void setStorageFull(boolean isFull) {
+        log.setStorageFull(isFull);
+    }
 }

@@ -8,6 +8,7 @@ import io.interlock.core.state.ModelCache;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
+import io.interlock.replica.node.LogOnlyVoter;
 import io.interlock.replica.node.Replica;
 import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.ReplicatedLog;
@@ -52,10 +53,19 @@ public final class SimulatedReplica {
     private Replica replica;
     private PausableExecutor worker;
     private long decisionDurationMs;
+    private final boolean isLogOnly;
+    private ReplicatedLog log;
+    private LogOnlyVoter.DiskSpace diskSpace = new LogOnlyVoter.DiskSpace(100L << 30, 100L << 30);
 
-    SimulatedReplica(SimulatedWorld world, String id, Map<String, String> peerAddresses, List<LogObserver> observers) {
+    SimulatedReplica(
+            SimulatedWorld world,
+            String id,
+            boolean isLogOnly,
+            Map<String, String> peerAddresses,
+            List<LogObserver> observers) {
         this.world = world;
         this.id = id;
+        this.isLogOnly = isLogOnly;
         this.peerAddresses = peerAddresses;
         this.observers = observers;
         logStorage = new SimulatedStorage(world.createRandom().nextLong());
@@ -91,7 +101,7 @@ public final class SimulatedReplica {
     }
 
     public ReplicatedLog getLog() {
-        return environment.log();
+        return log;
     }
 
     public long countDecisionAttempts() {
@@ -118,7 +128,15 @@ public final class SimulatedReplica {
     }
 
     public boolean isReady() {
-        return process.isAlive() && getService().getStatus().ready();
+        return process.isAlive()
+                && (isLogOnly
+                        ? log.getStatus().isReady()
+                        : getService().getStatus().ready());
+    }
+
+    /** Only a log-only voter reads it. */
+    public void setUsableDiskBytes(long byteCount) {
+        diskSpace = new LogOnlyVoter.DiskSpace(byteCount, diskSpace.totalBytes());
     }
 
     /** Starts a process, unless one is running. Its wall clock is wrong by up to a day. */
@@ -133,16 +151,21 @@ public final class SimulatedReplica {
         RandomGenerator random = world.createRandom();
         long wallOffsetMs =
                 1_800_000_000_000L + random.nextLong(Duration.ofDays(1).toMillis());
-        ReplicatedLog log = ReplicatedLogs.create(
+        log = ReplicatedLogs.create(
                 new ReplicationSettings(
                         id,
                         formatPeerAddress(id),
                         peerAddresses,
                         ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS,
                         SNAPSHOT_INTERVAL_ENTRIES,
-                        false),
+                        false,
+                        isLogOnly),
                 new ReplicationEnvironment(
                         process, process, () -> 0, diskExecutor, diskExecutor, network, logStorage, random));
+        if (isLogOnly) {
+            LogOnlyVoter.start(log, process, random.nextLong(), () -> diskSpace, this::reportFatalError);
+            return;
+        }
         Archive archive = archiveOpener.get();
         environment = new ReplicaEnvironment(
                 process,
@@ -165,10 +188,14 @@ public final class SimulatedReplica {
                 random,
                 meterRegistry,
                 new RequestTracer(meterRegistry, process::getMonotonicTimeNs),
-                (message, cause) -> world.schedule(0, () -> {
-                    throw new AssertionError(id + " stopped: " + message, cause);
-                }));
+                this::reportFatalError);
         replica = Replica.start(ReplicaSettings.of(id, getGatewayAddress()), environment);
+    }
+
+    private void reportFatalError(String message, Throwable cause) {
+        world.schedule(0, () -> {
+            throw new AssertionError(id + " stopped: " + message, cause);
+        });
     }
 
     /** Starts a process whose warm-up never ends. */

@@ -33,9 +33,11 @@ public final class SimulatedReplicaGroup {
     public static final List<String> USERS = List.of("alice", "bob", "carol");
 
     private final SimulatedWorld world;
+    private final String logOnlyId;
     private final Map<String, String> peerAddresses = new TreeMap<>();
     private final List<LogObserver> observers = new ArrayList<>();
     private final List<SimulatedReplica> replicas = new ArrayList<>();
+    private final List<SimulatedReplica> members = new ArrayList<>();
     private final byte[] initialSnapshot;
 
     /** Bootstraps and starts the replicas {@code r1} to {@code r<replicaCount>}. */
@@ -45,6 +47,18 @@ public final class SimulatedReplicaGroup {
 
     public SimulatedReplicaGroup(
             SimulatedWorld world, int replicaCount, ModelDefinition model, RuleModes rules, int formatLevel) {
+        this(world, replicaCount, model, rules, formatLevel, null);
+    }
+
+    /** The replica {@code logOnlyId}, unless that is null, is a log-only voter. */
+    public SimulatedReplicaGroup(
+            SimulatedWorld world,
+            int replicaCount,
+            ModelDefinition model,
+            RuleModes rules,
+            int formatLevel,
+            String logOnlyId) {
+        this.logOnlyId = logOnlyId;
         this.world = world;
         List<EntryContent.Account> accounts = USERS.stream()
                 .map(name -> new EntryContent.Account(
@@ -66,12 +80,20 @@ public final class SimulatedReplicaGroup {
 
     /** Adds a stopped machine with an empty disk. */
     public SimulatedReplica addMachine(String id) {
-        replicas.add(new SimulatedReplica(world, id, peerAddresses, observers));
-        return replicas.getLast();
+        members.add(new SimulatedReplica(world, id, id.equals(logOnlyId), peerAddresses, observers));
+        if (!id.equals(logOnlyId)) {
+            replicas.add(members.getLast());
+        }
+        return members.getLast();
     }
 
     public byte[] getInitialSnapshot() {
         return initialSnapshot;
+    }
+
+    /** Returns the replicas and the log-only voter. */
+    public List<SimulatedReplica> getMembers() {
+        return members;
     }
 
     public List<SimulatedReplica> getReplicas() {
@@ -83,7 +105,7 @@ public final class SimulatedReplicaGroup {
     }
 
     public boolean areAllReady() {
-        return replicas.stream().allMatch(SimulatedReplica::isReady);
+        return members.stream().allMatch(SimulatedReplica::isReady);
     }
 
     public Optional<SimulatedReplica> findLeader() {
@@ -106,7 +128,7 @@ public final class SimulatedReplicaGroup {
 
     /** Cuts {@code isolated} off from the other replicas, but not from gateways or clients. */
     public void isolateReplica(SimulatedReplica isolated) {
-        replicas.stream()
+        members.stream()
                 .filter(other -> !other.equals(isolated))
                 .forEach(other -> world.partition(isolated.getId(), other.getId()));
     }

@@ -23,6 +23,7 @@ import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.SnapshotStored;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Vote;
@@ -78,6 +79,7 @@ final class ConsensusNode implements PeerListener {
     private final ReadIndexes readIndexes;
     private final BooleanSupplier isWarmingUp;
     private final SnapshotTransfers snapshots;
+    private final @Nullable LogRetention retention;
     private final ApplicationDriver application;
     private final StatusReporter statusReporter;
 
@@ -88,6 +90,7 @@ final class ConsensusNode implements PeerListener {
     private int announcedTerm;
     private @Nullable MemberId announcedLeader;
     private boolean isFlushScheduled;
+    private boolean isStorageFull;
     private long tickCount;
     private volatile ReplicationStatus status;
 
@@ -140,15 +143,27 @@ final class ConsensusNode implements PeerListener {
                 raft,
                 network,
                 () -> Objects.requireNonNull(leadership).getShipper().getHighestSentIndex());
+        Consumer<StorageTask> background = task -> StorageTask.submit(backgroundExecutor, storageFailureHandler, task);
+        retention = settings.isLogOnly()
+                ? new LogRetention(
+                        storage.retainedEntries(),
+                        stored.getSnapshot().getPosition(),
+                        network,
+                        quorums,
+                        this::submitEvent,
+                        background)
+                : null;
         snapshots = new SnapshotTransfers(
                 storage.snapshotStore(),
                 storage.logWriter(),
                 stored.getSnapshot().index(),
                 this::submitEvent,
-                task -> StorageTask.submit(backgroundExecutor, storageFailureHandler, task));
+                background,
+                retention);
         application = new ApplicationDriver(
                 environment.applicationLoop(), loop::getMonotonicTimeNs, listener, failures, snapshots::saveSnapshot);
-        statusReporter = new StatusReporter(raft, durableLog, network, quorums, application, snapshots);
+        statusReporter =
+                new StatusReporter(raft, durableLog, network, quorums, application, snapshots, () -> isStorageFull);
         status = statusReporter.createStatus(null);
     }
 
@@ -190,6 +205,10 @@ final class ConsensusNode implements PeerListener {
         if (leadership != null && term == raft.getTerm()) {
             leadership.appendFragments(fragments);
         }
+    }
+
+    void setStorageFull(boolean isFull) {
+        isStorageFull = isFull;
     }
 
     void sendPayload(String replicaId, byte[] payload) {
@@ -291,6 +310,11 @@ final class ConsensusNode implements PeerListener {
             case StartElection request -> elections.onStartElection(peer, request);
             case ReadIndexRequest request -> readIndexes.answerRequest(request.requestId(), peer::sendMessage);
             case ReadIndexResponse response -> readIndexes.onResponse(response);
+            case SnapshotStored stored -> {
+                if (retention != null) {
+                    retention.onSnapshotStored(peer, stored.index());
+                }
+            }
         }
     }
 
@@ -320,7 +344,8 @@ final class ConsensusNode implements PeerListener {
         if (elections.isFenced(leader, append.term())) {
             return;
         }
-        boolean isOverloaded = application.getBacklogBytes() + durableLog.getQueuedBytes() > MAX_BACKLOG_BYTES;
+        boolean isOverloaded =
+                isStorageFull || application.getBacklogBytes() + durableLog.getQueuedBytes() > MAX_BACKLOG_BYTES;
         ConsensusMessage response =
                 raft.handleAppend(leader.getMemberId(), isOverloaded ? append.withoutEntries() : append);
         if (append.term() == raft.getTerm()) {
@@ -336,13 +361,16 @@ final class ConsensusNode implements PeerListener {
 
     private void storeWaitingSnapshot() {
         if (!application.isInstalling()) {
-            snapshots.storeWaitingSnapshot(this::installSnapshot);
+            snapshots.storeWaitingSnapshot(raft::containsSnapshot, this::installSnapshot);
         }
     }
 
     private void installSnapshot(Snapshot snapshot) {
         if (raft.installSnapshot(snapshot)) {
             LOGGER.info("{} installs the snapshot at index {}", raft.getSelf(), snapshot.index());
+            if (retention != null) {
+                retention.onSnapshotInstalled(snapshot.getPosition());
+            }
             application.deliverSnapshot(snapshot);
         }
     }
@@ -368,6 +396,11 @@ final class ConsensusNode implements PeerListener {
         updateQuorumContact();
         if (++tickCount % Ticks.HEARTBEAT_INTERVAL == 0) {
             broadcastPeerState();
+        }
+        if (retention == null && tickCount % Ticks.RECONNECT_INTERVAL == 0) {
+            // A received snapshot is complete only once the application has installed it.
+            var stored = new SnapshotStored(Math.min(snapshots.getStoredIndex(), application.getAppliedIndex()));
+            network.listPeers().stream().filter(Peer::isLogOnly).forEach(peer -> peer.sendMessage(stored));
         }
     }
 
@@ -465,6 +498,9 @@ final class ConsensusNode implements PeerListener {
     private void deliverCommittedEntries() {
         List<CommittedEntry> entries = raft.drainCommittedEntries();
         if (!entries.isEmpty()) {
+            if (retention != null) {
+                retention.onCommit(entries);
+            }
             application.deliverEntries(entries);
             if (leadership != null) {
                 leadership.onCommit(entries);

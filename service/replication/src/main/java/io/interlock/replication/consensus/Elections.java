@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects the loss of the leader and runs campaigns. Every eligible replica starts a pre-vote as soon as it loses the
- * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id.
+ * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id that is no log-only voter.
  *
  * <p>An election takes at most two round trips. The pre-vote request of an outranked replica counts as its grant, which
  * saves half of one. Among three voters, that replica also votes without being asked, which saves another half.
@@ -73,7 +73,7 @@ final class Elections {
     private int backoffTicks;
     private int backoffExponent;
 
-    private record Candidate(MemberId member, RequestVote request) {
+    private record Candidate(MemberId member, boolean isLogOnly, RequestVote request) {
         boolean hasPriorityOver(Candidate other) {
             if (request.term() != other.request.term()) {
                 return false;
@@ -83,6 +83,9 @@ final class Elections {
             }
             if (request.lastIndex() != other.request.lastIndex()) {
                 return request.lastIndex() > other.request.lastIndex();
+            }
+            if (isLogOnly != other.isLogOnly) {
+                return other.isLogOnly;
             }
             return member.replicaId().compareTo(other.member.replicaId()) < 0;
         }
@@ -181,7 +184,7 @@ final class Elections {
         requestPreVotes();
         // This replica refused them only because it still had a leader.
         earlierRequests.forEach((peer, request) -> {
-            if (!isOutranked(new Candidate(peer.getMemberId(), request))) {
+            if (!isOutranked(createCandidate(peer.getMemberId(), request))) {
                 onVoteRequest(peer, request);
             }
         });
@@ -196,7 +199,7 @@ final class Elections {
     }
 
     void onVoteRequest(Peer candidate, RequestVote request) {
-        Candidate requester = new Candidate(candidate.getMemberId(), request);
+        Candidate requester = createCandidate(candidate.getMemberId(), request);
         int previousTerm = raft.getTerm();
         if (request.kind() == VoteKind.PRE_VOTE) {
             recordPreVoteRequest(candidate, request);
@@ -380,7 +383,8 @@ final class Elections {
             return false;
         }
         if (campaign != null && campaign.term() == other.request().term()) {
-            return raft.isCandidate() || new Candidate(raft.getSelf(), campaign).hasPriorityOver(other);
+            return raft.isCandidate()
+                    || createCandidate(raft.getSelf(), campaign).hasPriorityOver(other);
         }
         return backoffTicks > 0 && supportedCandidate != null && supportedCandidate.hasPriorityOver(other);
     }
@@ -426,11 +430,11 @@ final class Elections {
         if (request.kind() != VoteKind.PRE_VOTE || isLate || leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
             return false;
         }
-        Candidate self = new Candidate(raft.getSelf(), request);
+        Candidate self = createCandidate(raft.getSelf(), request);
         Predicate<Peer> wouldGrant = voter -> {
             RequestVote other = preVoteByPeer.get(voter);
             return grantingVoters.contains(voter)
-                    || (other != null && self.hasPriorityOver(new Candidate(voter.getMemberId(), other)));
+                    || (other != null && self.hasPriorityOver(createCandidate(voter.getMemberId(), other)));
         };
         return quorums.isTrustedMajority(wouldGrant)
                 && quorums.listConnectedVoters().stream()
@@ -448,5 +452,9 @@ final class Elections {
         if (kind != VoteKind.PRE_VOTE) {
             backoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);
         }
+    }
+
+    private Candidate createCandidate(MemberId member, RequestVote request) {
+        return new Candidate(member, quorums.isLogOnly(member), request);
     }
 }

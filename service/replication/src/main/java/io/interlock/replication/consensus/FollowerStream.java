@@ -1,6 +1,7 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.EntryRange;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.peer.ConsensusMessage.Append;
 import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
@@ -41,6 +42,9 @@ final class FollowerStream {
     private int ticksSinceRequest = Ticks.HEARTBEAT_INTERVAL;
     private int snapshotDelayTicks;
 
+    /** The last index of the retained entries that were sent, or {@code Long.MAX_VALUE} while some are being read. */
+    private long retainedSentIndex;
+
     FollowerStream(Peer peer, RaftCore raft) {
         this.peer = peer;
         this.raft = raft;
@@ -72,14 +76,35 @@ final class FollowerStream {
 
     void onTick(SnapshotTransfers snapshots) {
         ticksSinceRequest++;
+        LogRetention retention = snapshots.getRetention();
         if (sentIndex >= log.getBaseIndex()) {
             snapshotDelayTicks = 0;
+        } else if (retention != null) {
+            sendRetainedEntries(retention);
         } else if (snapshots.getStoredIndex() >= log.getBaseIndex()
                 && !peer.isSendingSnapshot()
                 && --snapshotDelayTicks < 0) {
             snapshotDelayTicks = Ticks.SNAPSHOT_RETRY_INTERVAL;
             snapshots.sendSnapshot(peer);
         }
+    }
+
+    /** A log-only voter has no snapshot to send. It sends one file at a time, from where the logs are known to match. */
+    private void sendRetainedEntries(LogRetention retention) {
+        if (--snapshotDelayTicks >= 0 && acceptedIndex < retainedSentIndex) {
+            return;
+        }
+        snapshotDelayTicks = Ticks.RETAINED_RETRY_INTERVAL;
+        retainedSentIndex = Long.MAX_VALUE;
+        int term = raft.getTerm();
+        retention.loadEntriesAfter(Math.max(acceptedIndex, peer.getState().commitIndex()), range -> {
+            retainedSentIndex = range.getLastPosition().index();
+            for (EntryRange part : range.splitBySize(MAX_REQUEST_BYTES)) {
+                long commitIndex = part.getLastPosition().index();
+                peer.sendMessage(new Append(
+                        term, part.previous().index(), part.previous().term(), commitIndex, 0, part.entries()));
+            }
+        });
     }
 
     void onAccepted(long lastIndex) {

@@ -29,7 +29,7 @@ final class JoinDelay {
         int minJoinTicks = recentJoinTicks;
         for (Peer voter : quorums.listConnectedVoters()) {
             TakeoverState takeover = voter.getState().takeover();
-            if (!voter.getMemberId().equals(lostLeader) && voter.hasRecentInput()) {
+            if (!voter.getMemberId().equals(lostLeader) && voter.hasRecentInput() && !voter.isLogOnly()) {
                 minJoinTicks = Math.min(minJoinTicks, takeover == null ? 0 : takeover.recentJoinTicks());
             }
         }

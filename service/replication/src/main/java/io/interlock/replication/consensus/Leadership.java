@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -140,7 +141,7 @@ final class Leadership {
                     ReplicationException.Kind.UNAVAILABLE,
                     successorId == null
                             ? "no other voter is ready to lead"
-                            : "replica " + successorId + " is not a ready voter, or its disk lags");
+                            : "replica " + successorId + " is not a ready voter, is log-only, or its disk lags");
         }
         startTransferTo(target, /* isUrgent= */ false, result);
     }
@@ -181,6 +182,9 @@ final class Leadership {
             return; // Entries could not commit, and would keep the followers from electing a leader that receives.
         }
         shipper.flush();
+        if (transfer == null && quorums.isLogOnly(raft.getSelf())) {
+            handOverLog();
+        }
         if (transfer != null && !isElectionRequested && canRequestElection(transfer)) {
             isElectionRequested = true;
             transfer.target().sendMessage(new StartElection(term));
@@ -215,6 +219,26 @@ final class Leadership {
             slowDiskTicks = 0;
             startTransfer(null, new CompletableFuture<>());
         }
+    }
+
+    /** A log-only voter has won because its log was the longest, and leads only until a voter with a state has all of it. */
+    private void handOverLog() {
+        Predicate<Peer> isPreferred = peer ->
+                !peer.getState().isSuspect() && peer.getState().getFitness().isFit();
+        List<Peer> voters = quorums.listConnectedVoters().stream()
+                .filter(peer -> !peer.isLogOnly() && peer.hasRecentInput())
+                .toList();
+        boolean awaitsPreferred = tickCount < Ticks.PREFERRED_SUCCESSOR_TIMEOUT;
+        voters.stream()
+                .filter(peer -> shipper.getAcceptedIndex(peer.getMemberId())
+                        == raft.getLog().getLastIndex())
+                .filter(peer -> !awaitsPreferred || isPreferred.test(peer))
+                .max(Comparator.comparing(isPreferred::test))
+                .ifPresent(successor -> {
+                    LOGGER.info(
+                            "{} transfers leadership to {}: it is log-only", raft.getSelf(), successor.getMemberId());
+                    startTransferTo(successor, /* isUrgent= */ true, new CompletableFuture<>());
+                });
     }
 
     /** Compares this replica with the follower that would lead best. */
@@ -267,8 +291,9 @@ final class Leadership {
 
     private Stream<Peer> listSuccessors() {
         return quorums.listConnectedVoters().stream()
-                .filter(peer ->
-                        shipper.isWorking(peer.getMemberId()) && peer.getState().isReady());
+                .filter(peer -> !peer.isLogOnly()
+                        && shipper.isWorking(peer.getMemberId())
+                        && peer.getState().isReady());
     }
 
     private void appendHeldOperations() {

@@ -50,6 +50,10 @@ final class Quorums {
         return isSelfSuspect;
     }
 
+    boolean isLogOnly(MemberId member) {
+        return network.isLogOnly(member.replicaId());
+    }
+
     void confirmSelf() {
         isSelfSuspect = false;
     }

@@ -10,6 +10,7 @@ import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.storage.OpenStorage;
+import io.interlock.replication.storage.RetainedEntryStore;
 import io.interlock.replication.storage.SnapshotStore;
 import io.interlock.replication.storage.Storage;
 import io.interlock.replication.storage.StorageTask;
@@ -142,12 +143,21 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         demotionDelayNs = delay.toNanos();
     }
 
+    @Override
+    public void setStorageFull(boolean isFull) {
+        submitToNode(target -> target.setStorageFull(isFull));
+    }
+
     private void openStorage(MemberId newMember, LogListener newListener) throws IOException {
         Storage files = environment.storage();
         Closeable lock = files.acquireLock();
         try {
             StoredState stored = StoredState.recoverFrom(files, newMember);
-            OpenStorage opened = new OpenStorage(lock, stored.openWriter(files), new SnapshotStore(files));
+            if (!settings.isLogOnly()) {
+                ReplicatedLogs.requireState(files, stored);
+            }
+            OpenStorage opened = new OpenStorage(
+                    lock, stored.openWriter(files), new SnapshotStore(files), new RetainedEntryStore(files));
             loop.execute(() -> startNode(stored, opened, newListener));
         } catch (IOException | RuntimeException failure) {
             lock.close();

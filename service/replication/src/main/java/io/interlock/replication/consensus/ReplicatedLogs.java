@@ -10,6 +10,7 @@ import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.storage.LogImport;
 import io.interlock.replication.storage.LogWriter;
 import io.interlock.replication.storage.SnapshotStore;
 import io.interlock.replication.storage.Storage;
@@ -82,6 +83,7 @@ public final class ReplicatedLogs {
     public static void forceRecovery(Storage storage, long newIncarnation) {
         runLocked(storage, () -> {
             StoredState stored = readRecoverableState(storage);
+            requireState(storage, stored);
             HardState hardState = stored.getHardState();
             checkIncarnation(newIncarnation, hardState.incarnation());
             int term = hardState.term() + 1;
@@ -93,6 +95,39 @@ public final class ReplicatedLogs {
                 writer.writeBatch(batch);
             }
         });
+    }
+
+    /**
+     * Extends the log of the stopped replica in {@code storage} with the later entries of the stopped log-only voter in {@code
+     * voterStorage}, before {@link #forceRecovery}. With {@code isDryRun} it only reads them. Returns their size in bytes.
+     *
+     * @throws UncheckedIOException if a storage fails or is in use, or if the logs do not overlap
+     */
+    public static long importEntries(Storage storage, Storage voterStorage, boolean isDryRun) {
+        long[] byteCount = new long[1];
+        runLocked(
+                storage,
+                () -> runLocked(voterStorage, () -> {
+                    StoredState stored = readRecoverableState(storage);
+                    LogImport logImport = new LogImport(stored, readRecoverableState(voterStorage), voterStorage);
+                    byteCount[0] = logImport.checkEntries();
+                    if (!isDryRun && byteCount[0] > 0) {
+                        try (LogWriter writer = stored.openWriter(storage)) {
+                            logImport.writeEntries(writer);
+                        }
+                    }
+                }));
+        return byteCount[0];
+    }
+
+    /** Throws if {@code stored} is the log of a log-only voter, which lacks the state before its entries. */
+    static void requireState(Storage storage, StoredState stored) throws IOException {
+        if (stored.getSnapshot().index() > BOOTSTRAP_INDEX
+                && stored.getSnapshot().applicationState() == null) {
+            throw new IOException(
+                    storage
+                            + " holds the log of a log-only voter, which has no state; set logOnly, or start with an empty data directory");
+        }
     }
 
     /** Returns what {@link #forceRecovery} would recover, and throws as that does. It changes no data. */

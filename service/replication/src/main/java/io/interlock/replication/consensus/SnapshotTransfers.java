@@ -9,6 +9,7 @@ import io.interlock.replication.storage.SnapshotStore;
 import io.interlock.replication.storage.StorageTask;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,9 @@ final class SnapshotTransfers {
     private final LogWriter logWriter;
     private final Executor consensusLoop;
     private final Consumer<StorageTask> background;
+    /** Null unless this replica is a log-only voter. */
+    private final @Nullable LogRetention retention;
+
     private long storedIndex;
     private boolean isReceiving;
     private @Nullable ChunkedPayload waitingPayload;
@@ -30,7 +34,9 @@ final class SnapshotTransfers {
             LogWriter logWriter,
             long storedIndex,
             Executor consensusLoop,
-            Consumer<StorageTask> background) {
+            Consumer<StorageTask> background,
+            @Nullable LogRetention retention) {
+        this.retention = retention;
         this.store = store;
         this.logWriter = logWriter;
         this.storedIndex = storedIndex;
@@ -43,10 +49,25 @@ final class SnapshotTransfers {
         return storedIndex;
     }
 
-    /** Stores {@code snapshot}, compacts the log on disk, then runs {@code callback} on the consensus loop. */
+    @Nullable
+    LogRetention getRetention() {
+        return retention;
+    }
+
+    /** Stores {@code snapshot}, compacts the log on disk, then runs {@code callback} on the consensus loop. Thread-safe. */
     void saveSnapshot(Snapshot snapshot, Runnable callback) {
+        LogRetention entries = retention;
+        if (entries == null) {
+            storeSnapshot(snapshot, callback);
+        } else {
+            consensusLoop.execute(
+                    () -> entries.saveEntriesUpTo(snapshot.index(), () -> storeSnapshot(snapshot, callback)));
+        }
+    }
+
+    private void storeSnapshot(Snapshot snapshot, Runnable callback) {
         background.accept(() -> {
-            store.saveSnapshot(snapshot);
+            store.saveSnapshot(retention == null ? snapshot : snapshot.withApplicationState(null));
             logWriter.deleteSegmentsBefore(snapshot.index());
             consensusLoop.execute(() -> {
                 storedIndex = Math.max(storedIndex, snapshot.index());
@@ -58,7 +79,9 @@ final class SnapshotTransfers {
     void sendSnapshot(Peer follower) {
         LOGGER.info("Sending the snapshot at index {} to {}", storedIndex, follower.getMemberId());
         background.accept(() -> {
-            byte[] bytes = SnapshotStore.encodeSnapshot(store.loadSnapshot());
+            Snapshot snapshot = store.loadSnapshot();
+            byte[] bytes =
+                    SnapshotStore.encodeSnapshot(follower.isLogOnly() ? snapshot.withApplicationState(null) : snapshot);
             consensusLoop.execute(() -> follower.sendPayload(PayloadKind.SNAPSHOT, bytes));
         });
     }
@@ -68,8 +91,11 @@ final class SnapshotTransfers {
         waitingPayload = payload;
     }
 
-    /** Passes the waiting snapshot to {@code installer} once it is durable, unless another is being stored. */
-    void storeWaitingSnapshot(Consumer<Snapshot> installer) {
+    /**
+     * Passes the waiting snapshot to {@code installer} once it is durable, unless another is being stored. A log-only voter
+     * drops one that {@code isInLog}, because it would delete entries that the voter has acknowledged and not retained.
+     */
+    void storeWaitingSnapshot(Predicate<Snapshot> isInLog, Consumer<Snapshot> installer) {
         ChunkedPayload payload = waitingPayload;
         if (payload == null || isReceiving) {
             return;
@@ -78,10 +104,20 @@ final class SnapshotTransfers {
         isReceiving = true;
         background.accept(() -> {
             Snapshot snapshot = SnapshotStore.decodeSnapshot("the leader's snapshot", payload.joinChunks());
-            saveSnapshot(snapshot, () -> {
+            Runnable storeTask = () -> storeSnapshot(snapshot, () -> {
                 isReceiving = false;
                 installer.accept(snapshot);
             });
+            if (retention == null) {
+                storeTask.run();
+            } else {
+                consensusLoop.execute(() -> {
+                    isReceiving = !isInLog.test(snapshot);
+                    if (isReceiving) {
+                        storeTask.run();
+                    }
+                });
+            }
         });
     }
 }

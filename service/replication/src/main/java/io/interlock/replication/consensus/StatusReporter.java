@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ record StatusReporter(
         PeerNetwork network,
         Quorums quorums,
         ApplicationDriver application,
-        SnapshotTransfers snapshots) {
+        SnapshotTransfers snapshots,
+        BooleanSupplier isStorageFull) {
     private static final int MAX_READY_LAG_ENTRIES = 10_000;
 
     ReplicationStatus createStatus(@Nullable Leadership leadership) {
@@ -46,7 +48,7 @@ record StatusReporter(
                 raft.getCommitIndex(),
                 application.getAppliedIndex(),
                 snapshots.getStoredIndex(),
-                listMembers(leadership));
+                listMembers(leadership, unreadiness.isEmpty()));
     }
 
     private ReplicationStatus.Role getRole() {
@@ -69,6 +71,9 @@ record StatusReporter(
         }
         if (!raft.getLog().getCluster().addresses().containsKey(raft.getSelf().replicaId())) {
             return "this replica is not a member of the cluster";
+        }
+        if (isStorageFull.getAsBoolean()) {
+            return "the disk is full, so this replica accepts no entries";
         }
         if (application.isInstalling()) {
             return "installing a snapshot";
@@ -140,7 +145,7 @@ record StatusReporter(
                 + describeUnregisteredHosts("run `interlock recover --replace-host` there, and restart it");
     }
 
-    private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership) {
+    private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership, boolean isSelfReady) {
         List<ReplicationStatus.Member> members = new ArrayList<>();
         raft.getRegisteredAddresses().forEach((replicaId, address) -> {
             MemberId member = findMemberId(replicaId);
@@ -148,8 +153,17 @@ record StatusReporter(
                     ? 0
                     : Math.max(
                             0, raft.getCommitIndex() - leadership.getShipper().getAcceptedIndex(member));
+            Peer peer = network.findMember(member);
+            boolean isReady = member.equals(raft.getSelf())
+                    ? isSelfReady
+                    : peer != null && peer.isResponsive() && peer.getState().isReady();
             members.add(new ReplicationStatus.Member(
-                    replicaId, address, raft.getMembership().voters().contains(member), lagEntries));
+                    replicaId,
+                    address,
+                    raft.getMembership().voters().contains(member),
+                    lagEntries,
+                    network.isLogOnly(replicaId),
+                    isReady));
         });
         return List.copyOf(members);
     }

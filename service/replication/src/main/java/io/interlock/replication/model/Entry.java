@@ -8,4 +8,8 @@ public record Entry(long index, int term, Operation operation) {
     public int estimateBytes() {
         return OVERHEAD_BYTES + (operation instanceof Operation.Data data ? data.bytes().length : 0);
     }
+
+    public LogPosition getPosition() {
+        return new LogPosition(term, index);
+    }
 }

@@ -156,6 +156,9 @@ public sealed interface ConsensusMessage {
     /** The leader's request that the recipient take over: Raft's TimeoutNow. */
     record StartElection(int term) implements ConsensusMessage {}
 
+    /** Tells a log-only voter that the sender has a complete, durable state at {@code index}. */
+    record SnapshotStored(long index) implements ConsensusMessage {}
+
     /** A follower's request for the leader's confirmed commit index. */
     record ReadIndexRequest(long requestId) implements ConsensusMessage {}
 

@@ -14,6 +14,7 @@ import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
 import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.SnapshotStored;
 import io.interlock.replication.peer.ConsensusMessage.StartElection;
 import io.interlock.replication.peer.ConsensusMessage.TakeoverState;
 import io.interlock.replication.peer.ConsensusMessage.Timestamps;
@@ -32,6 +33,7 @@ final class ConsensusMessageCodec {
     private static final int READ_INDEX_REQUEST = 8;
     private static final int READ_INDEX_RESPONSE = 9;
     private static final int EARLY_VOTE = 10;
+    private static final int SNAPSHOT_STORED = 20;
 
     private ConsensusMessageCodec() {}
 
@@ -69,6 +71,7 @@ final class ConsensusMessageCodec {
                         .writeBoolean(vote.isGranted());
             case EarlyVote vote ->
                 output.writeByte(EARLY_VOTE).writeInt(vote.term()).writePosition(vote.minCandidatePosition());
+            case SnapshotStored stored -> output.writeByte(SNAPSHOT_STORED).writeLong(stored.index());
             case StartElection request -> output.writeByte(START_ELECTION).writeInt(request.term());
             case ReadIndexRequest request ->
                 output.writeByte(READ_INDEX_REQUEST).writeLong(request.requestId());
@@ -100,6 +103,7 @@ final class ConsensusMessageCodec {
                 new RequestVote(input.readEnum(VoteKind.values()), input.readInt(), input.readIndex(), input.readInt());
             case VOTE -> new Vote(input.readBoolean(), input.readInt(), input.readBoolean());
             case EARLY_VOTE -> new EarlyVote(input.readInt(), input.readPosition());
+            case SNAPSHOT_STORED -> new SnapshotStored(input.readIndex());
             case START_ELECTION -> new StartElection(input.readInt());
             case READ_INDEX_REQUEST -> new ReadIndexRequest(input.readLong());
             case READ_INDEX_RESPONSE -> new ReadIndexResponse(input.readLong(), input.readIndex());

@@ -14,7 +14,7 @@ public final class LogProbe implements ConnectionHandler {
     private static final long FOREIGN_INCARNATION = -1;
 
     /** {@code isActive} tells whether the replica knows a leader, or is the only voter. Release 4.0.0 always says so. */
-    public record LogEnd(long incarnation, LogPosition position, boolean isActive) {
+    public record LogEnd(long incarnation, LogPosition position, boolean isActive, boolean isLogOnly) {
         public boolean isAfter(LogEnd other) {
             return position.index() > 0
                     && (incarnation == other.incarnation
@@ -42,13 +42,13 @@ public final class LogProbe implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         connection.send(PeerFrame.encodeFrame(new PeerFrame.Hello(
-                PeerFrame.Channel.CONTROL, FOREIGN_INCARNATION, 0, 0, LogPosition.ORIGIN, "", false, false)));
+                PeerFrame.Channel.CONTROL, FOREIGN_INCARNATION, 0, 0, LogPosition.ORIGIN, "", false, false, false)));
     }
 
     @Override
     public void onFrame(byte[] bytes) {
         if (PeerFrame.decodeFrame(bytes) instanceof PeerFrame.Hello hello) {
-            result.complete(new LogEnd(hello.incarnation(), hello.lastPosition(), hello.isActive()));
+            result.complete(new LogEnd(hello.incarnation(), hello.lastPosition(), hello.isActive(), hello.isLogOnly()));
         }
     }
 

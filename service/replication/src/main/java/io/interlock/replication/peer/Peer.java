@@ -40,6 +40,7 @@ public final class Peer {
     private final MemberId memberId;
     private final long bootNonce;
     private final boolean replacesHost;
+    private final boolean isLogOnly;
     private final EventLoop loop;
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
@@ -71,6 +72,7 @@ public final class Peer {
         this.configuredAddress = hello.address();
         this.bootNonce = hello.bootNonce();
         this.replacesHost = hello.replacesHost();
+        this.isLogOnly = hello.isLogOnly();
         this.loop = loop;
     }
 
@@ -88,6 +90,10 @@ public final class Peer {
 
     public boolean replacesHost() {
         return replacesHost;
+    }
+
+    public boolean isLogOnly() {
+        return isLogOnly;
     }
 
     List<String> listDialedAddresses() {

@@ -26,6 +26,7 @@ sealed interface PeerFrame {
      * @param address the sender's address in its own configuration, or empty if unknown
      * @param isActive whether the sender knows a leader, or is the only voter
      * @param replacesHost whether an administrator has declared that the sender replaces the lost host of its id
+     * @param isLogOnly whether the sender is a log-only voter
      */
     record Hello(
             Channel channel,
@@ -35,7 +36,8 @@ sealed interface PeerFrame {
             LogPosition lastPosition,
             String address,
             boolean isActive,
-            boolean replacesHost)
+            boolean replacesHost,
+            boolean isLogOnly)
             implements PeerFrame {}
 
     /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos and keepalives, on the bulk channel. */
@@ -64,7 +66,8 @@ sealed interface PeerFrame {
                         .writePosition(hello.lastPosition())
                         .writeString(hello.address())
                         .writeBoolean(hello.isActive())
-                        .writeBoolean(hello.replacesHost());
+                        .writeBoolean(hello.replacesHost())
+                        .writeBoolean(hello.isLogOnly());
             case Keepalive ignored -> output.writeByte(KEEPALIVE);
             case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
             case Consensus consensus ->
@@ -112,8 +115,9 @@ sealed interface PeerFrame {
                 bootNonce,
                 input.readPosition(),
                 input.readString(),
-                // Release 4.0.0 sends neither flag.
+                // Release 4.0.0 sends none of these flags.
                 !input.hasRemaining() || input.readBoolean(),
+                input.hasRemaining() && input.readBoolean(),
                 input.hasRemaining() && input.readBoolean());
     }
 }

@@ -54,6 +54,7 @@ public final class PeerNetwork {
     /** By replica id, the addresses of members that have moved with their disks. A registration removes the entry. */
     private final Map<String, List<String>> unregisteredMemberAddresses = new HashMap<>();
 
+    private final Map<String, Boolean> isLogOnlyByReplica = new HashMap<>();
     private final AtomicLong receivedChunkCount = new AtomicLong();
 
     private Map<String, String> addresses;
@@ -77,6 +78,7 @@ public final class PeerNetwork {
         this.listener = listener;
         this.incarnations = new IncarnationFilter(hardState);
         this.addresses = settings.seedAddresses();
+        isLogOnlyByReplica.put(settings.replicaId(), settings.isLogOnly());
     }
 
     public void start() {
@@ -111,6 +113,11 @@ public final class PeerNetwork {
     public @Nullable Peer findMember(MemberId member) {
         Peer peer = findReplica(member.replicaId());
         return peer != null && peer.getMemberId().equals(member) ? peer : null;
+    }
+
+    /** Returns whether {@code replicaId}, which may be this replica, was a log-only voter in its last session. */
+    public boolean isLogOnly(String replicaId) {
+        return isLogOnlyByReplica.getOrDefault(replicaId, false);
     }
 
     public boolean isAtRegisteredAddress(Peer peer) {
@@ -183,7 +190,8 @@ public final class PeerNetwork {
                 lastPosition.get(),
                 settings.getOwnAddress(),
                 listener.isIncarnationActive(),
-                settings.replacesHost() && lastPosition.get().index() == 0);
+                settings.replacesHost() && lastPosition.get().index() == 0,
+                settings.isLogOnly());
     }
 
     /** Returns whether this replica may exchange messages with the sender of {@code hello}. */
@@ -224,6 +232,7 @@ public final class PeerNetwork {
         if (dialedAddress != null) {
             peer.confirmAddress(dialedAddress);
         }
+        isLogOnlyByReplica.put(replicaId, peer.isLogOnly());
         boolean wasOpen = peer.isOpen();
         peer.addConnection(hello.channel(), connection);
         if (!wasOpen && peer.isOpen()) {

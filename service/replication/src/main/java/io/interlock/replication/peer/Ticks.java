@@ -76,6 +76,12 @@ public final class Ticks {
     /** How long a follower has to store a snapshot that was sent completely, before it is sent again. */
     public static final int SNAPSHOT_RETRY_INTERVAL = 400;
 
+    /** As {@link #SNAPSHOT_RETRY_INTERVAL}, for one file of the entries that a log-only voter has retained. */
+    public static final int RETAINED_RETRY_INTERVAL = 200;
+
+    /** How long a log-only leader waits for a successor that is fit and not suspect, before it accepts any with the whole log. */
+    public static final int PREFERRED_SUCCESSOR_TIMEOUT = 10;
+
     /** How long a write of the log may take before the replica stops. */
     public static final int SYNC_TIMEOUT = 12_000;
 

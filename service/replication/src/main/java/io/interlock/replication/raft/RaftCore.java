@@ -175,12 +175,14 @@ public final class RaftCore {
         node.state().toFollower(term);
     }
 
+    public boolean containsSnapshot(Snapshot snapshot) {
+        long index = snapshot.index();
+        return index <= getCommitIndex() || (index <= log.getLastIndex() && log.getTermAt(index) == snapshot.term());
+    }
+
     /** Replaces the log with the committed {@code snapshot}, or returns false if the log already contains its index. */
     public boolean installSnapshot(Snapshot snapshot) {
-        long index = snapshot.index();
-        if (isLeader()
-                || index <= getCommitIndex()
-                || (index <= log.getLastIndex() && log.getTermAt(index) == snapshot.term())) {
+        if (isLeader() || containsSnapshot(snapshot)) {
             return false;
         }
         if (snapshot.term() > getTerm()) {

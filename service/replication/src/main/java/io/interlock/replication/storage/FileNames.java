@@ -8,6 +8,7 @@ import java.util.Locale;
 final class FileNames {
     static final String SEGMENT_PREFIX = "segment-";
     static final String SNAPSHOT_PREFIX = "snapshot-";
+    static final String RETAINED_PREFIX = "retained-";
     static final String TEMPORARY_PREFIX = "temporary-";
     static final String QUARANTINE_PREFIX = "corrupt-";
 

@@ -4,13 +4,16 @@ import java.io.Closeable;
 import java.io.IOException;
 
 /** The locked storage of a running replica. */
-public record OpenStorage(Closeable lock, LogWriter logWriter, SnapshotStore snapshotStore) implements Closeable {
+public record OpenStorage(
+        Closeable lock, LogWriter logWriter, SnapshotStore snapshotStore, RetainedEntryStore retainedEntries)
+        implements Closeable {
     /** Waits for the writes in progress, then releases the lock. */
     @Override
     public void close() throws IOException {
         try (lock;
                 logWriter) {
             snapshotStore.close();
+            retainedEntries.close();
         }
     }
 }

@@ -25,11 +25,7 @@ public final class SnapshotStore {
         if (isClosed) {
             throw new IOException("the snapshot store is closed");
         }
-        storage.deleteFile(TEMPORARY_NAME);
-        try (WritableFile file = storage.openFile(TEMPORARY_NAME)) {
-            file.writeInSyncedChunks(encodeSnapshot(snapshot));
-        }
-        storage.renameFile(TEMPORARY_NAME, formatName(snapshot.index()));
+        storage.replaceFile(TEMPORARY_NAME, formatName(snapshot.index()), encodeSnapshot(snapshot));
         List<Long> indexes = FileNames.listNumbers(storage, FileNames.SNAPSHOT_PREFIX);
         for (long index : indexes.subList(0, indexes.size() - 1)) {
             storage.deleteFile(formatName(index));

@@ -25,6 +25,15 @@ public interface Storage {
     /** Renames atomically and durably, replacing {@code targetName}. An open file stays usable. */
     void renameFile(String sourceName, String targetName) throws IOException;
 
+    /** Makes {@code content} the durable content of {@code name} atomically, through the file {@code temporaryName}. */
+    default void replaceFile(String temporaryName, String name, byte[] content) throws IOException {
+        deleteFile(temporaryName);
+        try (WritableFile file = openFile(temporaryName)) {
+            file.writeInSyncedChunks(content);
+        }
+        renameFile(temporaryName, name);
+    }
+
     /** Deletes {@code name} if it exists. A power loss may undo this. */
     void deleteFile(String name) throws IOException;
 

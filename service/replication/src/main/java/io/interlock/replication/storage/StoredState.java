@@ -2,6 +2,7 @@ package io.interlock.replication.storage;
 
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.EntryRange;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
@@ -98,9 +99,11 @@ public final class StoredState {
     }
 
     public LogPosition getLastPosition() {
-        return entries.isEmpty()
-                ? new LogPosition(snapshot.term(), snapshot.index())
-                : new LogPosition(entries.getLast().term(), entries.getLast().index());
+        return getRange().getLastPosition();
+    }
+
+    public EntryRange getRange() {
+        return new EntryRange(snapshot.getPosition(), entries);
     }
 
     /** Returns the consecutive entries that follow the snapshot. */
@@ -108,9 +111,9 @@ public final class StoredState {
         return entries;
     }
 
-    /** Renames the snapshots first: if a crash interrupts this, segments without a snapshot are corrupt again. */
+    /** Renames the segments last: if a crash interrupts this, segments without a snapshot are corrupt again. */
     private static void quarantineFiles(Storage storage, String quarantinePrefix) throws IOException {
-        for (String prefix : List.of(FileNames.SNAPSHOT_PREFIX, FileNames.SEGMENT_PREFIX)) {
+        for (String prefix : List.of(FileNames.RETAINED_PREFIX, FileNames.SNAPSHOT_PREFIX, FileNames.SEGMENT_PREFIX)) {
             for (String name : storage.listFiles(prefix)) {
                 storage.renameFile(name, quarantinePrefix + name);
             }

@@ -78,7 +78,7 @@ class PeerFrameTest {
     @ValueSource(ints = {30, 31})
     void rejectsTheHelloOfAReleaseBeforeVersion4(int byteCount) {
         byte[] bytes = PeerFrame.encodeFrame(
-                new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, "", true, false));
+                new PeerFrame.Hello(PeerFrame.Channel.CONTROL, 1, 2, 3, LogPosition.ORIGIN, "", true, false, false));
 
         assertThatThrownBy(() -> PeerFrame.decodeFrame(Arrays.copyOf(bytes, byteCount)))
                 .hasMessageContaining("release before 4.0.0");
@@ -122,6 +122,7 @@ class PeerFrameTest {
                 new RequestVote(VoteKind.values()[random.nextInt(3)], term, index, term - 1),
                 new Vote(random.nextBoolean(), term, random.nextBoolean()),
                 new StartElection(term),
+                new ConsensusMessage.SnapshotStored(index),
                 new ReadIndexRequest(random.nextLong()),
                 new ReadIndexResponse(random.nextLong(), index));
         Stream<PeerFrame> otherFrames = Stream.of(
@@ -132,6 +133,7 @@ class PeerFrameTest {
                         random.nextLong(),
                         new LogPosition(term, index),
                         "host:1",
+                        random.nextBoolean(),
                         random.nextBoolean(),
                         random.nextBoolean()),
                 new PeerFrame.Keepalive(),

@@ -121,13 +121,17 @@ public final class ApiServer implements AutoCloseable {
                     .toCompletableFuture()
                     .join();
         } catch (CompletionException e) {
-            throw new InvalidInputException(
-                    "cannot serve HTTP on %s:%d: %s".formatted(options.getHost(), options.getPort(), e.getMessage()),
-                    e);
+            throw createListenError(options, e);
         }
     }
 
-    private static HttpServerOptions createOptions(HttpSettings settings) {
+    static InvalidInputException createListenError(HttpServerOptions options, CompletionException cause) {
+        return new InvalidInputException(
+                "cannot serve HTTP on %s:%d: %s".formatted(options.getHost(), options.getPort(), cause.getMessage()),
+                cause);
+    }
+
+    static HttpServerOptions createOptions(HttpSettings settings) {
         InetSocketAddress address = Addresses.parse(settings.address());
         HttpServerOptions options = new HttpServerOptions()
                 .setHost(address.getHostString())

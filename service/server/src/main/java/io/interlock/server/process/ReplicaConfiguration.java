@@ -1,5 +1,6 @@
 package io.interlock.server.process;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.GridSettings;
 import io.interlock.replica.ReplicaSettings;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyRetentionHours how long the telemetry that replays past decisions is kept
  * @param historyMaxMegabytes the disk space of that telemetry, beyond which its oldest part is deleted early
  * @param clusterId the id that the data directory must have; see {@link ClusterIdFile}
+ * @param logOnly whether this replica only stores the log and votes
  */
 public record ReplicaConfiguration(
         String id,
@@ -47,7 +49,10 @@ public record ReplicaConfiguration(
         @Nullable Integer snapshotIntervalEntries,
         @Nullable Integer historyRetentionHours,
         @Nullable Integer historyMaxMegabytes,
-        @Nullable Long clusterId) {
+        @Nullable Long clusterId,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean logOnly) {
+    public static final String LOG_DIRECTORY_NAME = "log";
+
     private static final int DEFAULT_HISTORY_RETENTION_HOURS = 720;
     private static final long DEFAULT_HISTORY_MAX_BYTES = 125_000_000_000L;
 
@@ -91,12 +96,17 @@ public record ReplicaConfiguration(
                 null,
                 null,
                 null,
+                null,
                 null);
+    }
+
+    public boolean runsLogOnly() {
+        return Boolean.TRUE.equals(logOnly);
     }
 
     /** Returns the storage of the replicated log. */
     public FileStorage createLogStorage() {
-        return new FileStorage(dataDirectory.resolve("log"));
+        return new FileStorage(dataDirectory.resolve(LOG_DIRECTORY_NAME));
     }
 
     /** Blocks for name lookups. Plain HTTP is meant for loopback. */
@@ -146,7 +156,8 @@ public record ReplicaConfiguration(
                     Objects.requireNonNullElse(leaderTimeoutMs, ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS),
                     Objects.requireNonNullElse(
                             snapshotIntervalEntries, ReplicationSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES),
-                    false);
+                    false,
+                    runsLogOnly());
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(String.valueOf(e.getMessage()), e);
         }

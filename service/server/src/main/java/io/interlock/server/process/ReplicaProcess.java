@@ -15,6 +15,7 @@ import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
 import io.interlock.replica.monitoring.StoreWatchdog;
+import io.interlock.replica.node.LogOnlyVoter;
 import io.interlock.replica.node.Replica;
 import io.interlock.replica.tracing.RequestTracer;
 import io.interlock.replication.DivergedLogException;
@@ -24,6 +25,7 @@ import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.server.http.ApiServer;
+import io.interlock.server.http.VoterServer;
 import io.interlock.server.profile.CollectorPauses;
 import io.interlock.server.warmup.ProcessWarmUp;
 import io.interlock.transport.CertificateMonitor;
@@ -40,6 +42,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,6 +143,71 @@ public final class ReplicaProcess implements AutoCloseable {
         if (Files.exists(divergenceMarker)) {
             throw new InvalidInputException("the log has diverged from that of the cluster; see " + divergenceMarker);
         }
+        TlsFiles tlsFiles =
+                TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.REPLICA, configuration.id()));
+        CompletableFuture<NettyNetwork> network =
+                CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
+        if (configuration.runsLogOnly()) {
+            startLogOnlyVoter(configuration, awaitResult(network));
+        } else {
+            startReplica(configuration, network);
+        }
+        LOGGER.info(
+                "Replica {} started with its {} at {}",
+                configuration.id(),
+                configuration.runsLogOnly() ? "health checks" : "HTTP API",
+                configuration.http().address());
+    }
+
+    private void startLogOnlyVoter(ReplicaConfiguration configuration, NettyNetwork network) {
+        ReplicationSettings settings = consumeReplicationSettings(configuration);
+        Executor logExecutor = createExecutor("log-writer", 1);
+        Executor snapshotExecutor = createExecutor("log-snapshot", 2);
+        EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
+        NettyEventLoop loop = addResource(new NettyEventLoop("voter"));
+        ReplicatedLog log = ReplicatedLogs.create(
+                settings,
+                new ReplicationEnvironment(
+                        consensusLoop,
+                        loop,
+                        loop::getCpuTimeNs,
+                        logExecutor,
+                        snapshotExecutor,
+                        network,
+                        configuration.createLogStorage(),
+                        new SecureRandom()));
+        File directory = configuration.dataDirectory().toFile();
+        LogOnlyVoter.start(
+                log,
+                loop,
+                new SecureRandom().nextLong(),
+                () -> new LogOnlyVoter.DiskSpace(directory.getUsableSpace(), directory.getTotalSpace()),
+                this::reportFatalError);
+        addAsynchronousShutdown(log::stop);
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        monitorHost(configuration, network, loop, registry);
+        addResource(VoterServer.start(configuration.http(), log::getStatus, registry));
+    }
+
+    private CertificateMonitor monitorHost(
+            ReplicaConfiguration configuration, NettyNetwork network, EventLoop loop, MeterRegistry registry) {
+        new JvmMemoryMetrics().bindTo(registry);
+        new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
+        CertificateMonitor certificates = network.monitorCertificates();
+        Optional.ofNullable(configuration.http().certificate()).ifPresent(certificates::addChain);
+        resources.add(certificates.startChecks(loop)::cancel);
+        Gauge.builder(CertificateMonitor.METRIC_NAME, certificates::getFirstExpirySeconds)
+                .description(CertificateMonitor.METRIC_DESCRIPTION)
+                .register(registry);
+        return certificates;
+    }
+
+    private static ReplicationSettings consumeReplicationSettings(ReplicaConfiguration configuration) {
+        ReplicationSettings settings = configuration.createReplicationSettings();
+        return HostReplacementFile.consume(configuration) ? settings.withHostReplacement() : settings;
+    }
+
+    private void startReplica(ReplicaConfiguration configuration, CompletableFuture<NettyNetwork> network) {
         ReplicaSettings settings = configuration.createReplicaSettings();
         // In a cold JVM the model, TLS and the stores each take several 100 ms to load.
         // The model is compiled while the archive is verified, which may replace it.
@@ -149,36 +217,21 @@ public final class ReplicaProcess implements AutoCloseable {
         PreloadedState preloaded = new PreloadedState();
         preloaded.startLoading(
                 () -> ReplicatedLogs.peekSnapshot(configuration.createLogStorage()), models, START_UP_EXECUTOR);
-        TlsFiles tlsFiles =
-                TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.REPLICA, configuration.id()));
-        CompletableFuture<NettyNetwork> network =
-                CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaStores.OpenedArchive opened =
                 ReplicaStores.openArchive(configuration.dataDirectory(), storeWatchdog, archive::obtrudeValue);
         ReplicaEnvironment environment =
                 createEnvironment(configuration, addResource(opened.archive()), models, network, registry);
-        new JvmMemoryMetrics().bindTo(registry);
-        new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment, preloaded);
         addAsynchronousShutdown(replica::stop);
         replica.setWarmingUp(true);
-        CertificateMonitor certificates = network.join().monitorCertificates();
-        Optional.ofNullable(configuration.http().certificate()).ifPresent(certificates::addChain);
-        resources.add(certificates.startChecks(environment.gatewayLoop())::cancel);
-        replica.setWarningSource(certificates::getWarning);
-        Gauge.builder(CertificateMonitor.METRIC_NAME, certificates::getFirstExpirySeconds)
-                .description(CertificateMonitor.METRIC_DESCRIPTION)
-                .register(registry);
+        replica.setWarningSource(
+                monitorHost(configuration, network.join(), environment.gatewayLoop(), registry)::getWarning);
         replica.trackArchiveVerification(opened.verification());
         addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
         resources.add(ProcessWarmUp.startAfterRecovery(replica, models)::interrupt);
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
-        LOGGER.info(
-                "Replica {} started with its HTTP API at {}",
-                configuration.id(),
-                configuration.http().address());
     }
 
     private static <T> T awaitResult(CompletableFuture<T> task) {
@@ -195,9 +248,7 @@ public final class ReplicaProcess implements AutoCloseable {
             ModelCache models,
             CompletableFuture<NettyNetwork> pendingNetwork,
             MeterRegistry registry) {
-        ReplicationSettings replicationSettings = HostReplacementFile.consume(configuration)
-                ? configuration.createReplicationSettings().withHostReplacement()
-                : configuration.createReplicationSettings();
+        ReplicationSettings replicationSettings = consumeReplicationSettings(configuration);
 
         History history = addResource(ReplicaStores.openHistory(
                 configuration.dataDirectory(),

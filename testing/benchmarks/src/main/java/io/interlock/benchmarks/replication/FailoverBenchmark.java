@@ -100,6 +100,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                 WorkloadSettings.STORM.seed(),
                 stationCount,
                 replicaCount,
+                false,
                 0,
                 0,
                 List.of(),

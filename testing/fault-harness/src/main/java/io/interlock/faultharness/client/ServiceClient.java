@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Calls the replicas of {@code cluster.json}, and records every attempt with its reply. Thread-safe. */
 public final class ServiceClient implements AutoCloseable {
@@ -68,6 +69,31 @@ public final class ServiceClient implements AutoCloseable {
 
     public List<String> listReplicas() {
         return List.copyOf(replicas);
+    }
+
+    /** Returns the ids of the replicas and of the log-only voter. */
+    public List<String> listMembers() {
+        return Stream.concat(
+                        replicas.stream(),
+                        Stream.ofNullable(getLogOnlyVoter().path("id").textValue()))
+                .toList();
+    }
+
+    /** Returns whether the HTTP port of {@code member} is open. */
+    public boolean isAnswering(String member) {
+        return replicas.contains(member) ? getStatus(member).isObject() : passesVoterCheck("/health/live");
+    }
+
+    private boolean passesVoterCheck(String path) {
+        return transport
+                        .sendRequest(
+                                "GET", getLogOnlyVoter().path("url").asText() + path, "none", NullNode.getInstance())
+                        .status()
+                == 200;
+    }
+
+    private JsonNode getLogOnlyVoter() {
+        return clusterFile.path("logOnlyVoter");
     }
 
     public String createRequestId() {
@@ -191,8 +217,9 @@ public final class ServiceClient implements AutoCloseable {
     /** Returns whether every replica is ready and sees the expected number of stations fresh. */
     public boolean isClusterHealthy() {
         return listReplicas().stream()
-                .map(this::requestStatus)
-                .allMatch(status -> status.reportsHealthyReplica(silentStationCount));
+                        .map(this::requestStatus)
+                        .allMatch(status -> status.reportsHealthyReplica(silentStationCount))
+                && (getLogOnlyVoter().isMissingNode() || passesVoterCheck("/health/ready"));
     }
 
     /** Stores the reply of {@code replica} in {@code file}, or records a failure. */

@@ -16,6 +16,7 @@ public record ClusterSettings(
         long seed,
         int stationCount,
         int replicaCount,
+        boolean hasLogOnlyVoter,
         int iec104Percent,
         int proxyPercent,
         List<String> iec104Behaviors,

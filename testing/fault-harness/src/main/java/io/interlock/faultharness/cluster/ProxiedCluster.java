@@ -76,7 +76,8 @@ public final class ProxiedCluster implements AutoCloseable {
                 GATEWAYS.stream().map(this::createHost).toList(),
                 createHost(SIMULATOR),
                 false,
-                LocalDeployment.selectLeaderTimeoutMs(settings.leaderTimeoutMs()));
+                LocalDeployment.selectLeaderTimeoutMs(settings.leaderTimeoutMs()),
+                settings.hasLogOnlyVoter() ? LocalDeployment.LOG_ONLY_VOTER_ID : null);
     }
 
     private Host createHost(String id) {
@@ -157,7 +158,7 @@ public final class ProxiedCluster implements AutoCloseable {
     private void addGateway(Host gateway) throws IOException {
         Path file = directory.getGatewayFile(gateway);
         ObjectNode configuration = JsonFiles.readObject(file);
-        links.configureGateway(gateway, configuration);
+        links.configureGateway(gateway, deployment.logOnlyVoter(), configuration);
         JsonFiles.writeObject(file, configuration);
         addProcess(gateway.id(), "gateway", file);
     }

@@ -28,7 +28,11 @@ record DiskFaults(FaultContext context) {
     }
 
     String corruptStore(String store) {
-        String replica = context.pickElement(context.listMembers());
+        // A log-only voter has no other store.
+        String replica = context.pickElement(
+                store.equals("log")
+                        ? context.listMembers()
+                        : context.shared().client().listReplicas());
         context.getProcess(replica).kill();
         String damage = getDisk(replica).corruptFile(store, context.random());
         context.startProcesses(List.of(replica));

@@ -41,15 +41,18 @@ public record FaultContext(
     }
 
     List<String> listMembers() {
-        return shared.client().listReplicas();
+        return shared.client().listMembers();
     }
 
     /** Returns the members in random order, but with the leader first. During an election, any member is first. */
     List<String> listLeaderFirst() {
         List<String> members = new ArrayList<>(listMembers());
         Collections.shuffle(members, random);
-        String leader =
-                shared.client().getStatus(members.getFirst()).path("leaderId").asText();
+        String observer = members.stream()
+                .filter(shared.client().listReplicas()::contains)
+                .findFirst()
+                .orElseThrow();
+        String leader = shared.client().getStatus(observer).path("leaderId").asText();
         Collections.swap(members, 0, Math.max(0, members.indexOf(leader)));
         return members;
     }
@@ -84,11 +87,8 @@ public record FaultContext(
         names.forEach(name -> getProcess(name).start());
         names.stream()
                 .filter(listMembers()::contains)
-                .forEach(name -> waitUntil(name + " answers", () -> isAnswering(name)));
-    }
-
-    boolean isAnswering(String replica) {
-        return shared.client().getStatus(replica).isObject();
+                .forEach(name ->
+                        waitUntil(name + " answers", () -> shared.client().isAnswering(name)));
     }
 
     boolean isReady(String replica) {

@@ -60,7 +60,7 @@ record ProcessFaults(FaultContext context) {
         ProxiedCluster cluster = context.getCluster();
         ServiceClient client = context.shared().client();
         List<String> members = context.listMembers();
-        String removed = context.pickElement(members);
+        String removed = context.pickElement(client.listReplicas());
         String added = cluster.listReplicas().stream()
                 .filter(id -> !members.contains(id))
                 .findFirst()

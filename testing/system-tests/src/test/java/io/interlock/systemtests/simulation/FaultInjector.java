@@ -48,6 +48,9 @@ final class FaultInjector {
     private final RandomGenerator random;
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private final Map<String, Map<String, byte[]>> oldDiskByReplica = new HashMap<>();
+    /** Null on one site. */
+    private SimulatedSites sites;
+
     private SimulatedReplica damagedReplica;
     private boolean isStopped;
     private int gatewayStopCount;
@@ -63,6 +66,11 @@ final class FaultInjector {
         scheduleFault(pickElement(List.of(600, 2_000, 4_000)));
     }
 
+    /** Makes half of the faults those of {@code newSites}. */
+    void addSiteFaults(SimulatedSites newSites) {
+        sites = newSites;
+    }
+
     void repairAllFaults() {
         isStopped = true;
         pendingRepairs.forEach(Runnable::run);
@@ -72,7 +80,9 @@ final class FaultInjector {
     private void scheduleFault(int maxIntervalMs) {
         world.schedule(random.nextLong(MILLISECONDS.toNanos(maxIntervalMs)), () -> {
             if (!isStopped) {
-                Runnable repair = injectFault(pickElement(List.of(Fault.values())));
+                Runnable repair = sites != null && random.nextBoolean()
+                        ? sites.injectFault(random)
+                        : injectFault(pickElement(List.of(Fault.values())));
                 pendingRepairs.add(repair);
                 world.schedule(random.nextLong(MILLISECONDS.toNanos(pickElement(List.of(200, 1_500, 6_000)))), () -> {
                     if (pendingRepairs.remove(repair)) {
@@ -110,7 +120,7 @@ final class FaultInjector {
 
     /** Injects {@code fault} and returns its repair. */
     private Runnable injectFault(Fault fault) {
-        List<SimulatedReplica> replicas = cluster.group.getReplicas();
+        List<SimulatedReplica> replicas = cluster.group.getMembers();
         SimulatedReplica replica = cluster.group
                 .findLeader()
                 .filter(leader -> random.nextBoolean())
@@ -146,7 +156,9 @@ final class FaultInjector {
             case TRANSFER_LEADERSHIP ->
                 applyFault(
                         () -> {
-                            var unused = replica.getService().transferLeadership(null);
+                            if (cluster.group.getReplicas().contains(replica)) {
+                                var unused = replica.getService().transferLeadership(null);
+                            }
                         },
                         () -> {});
             case KILL_GATEWAY -> applyFault(() -> endGateway(gateway), () -> restartGateway(gateway));
@@ -177,7 +189,7 @@ final class FaultInjector {
     private void blockOneWay(String host) {
         boolean isOutgoing = random.nextBoolean();
         Stream.concat(
-                        cluster.group.getReplicas().stream().map(SimulatedReplica::getId),
+                        cluster.group.getMembers().stream().map(SimulatedReplica::getId),
                         SimulatedCluster.GATEWAYS.stream())
                 .filter(other -> random.nextInt(3) > 0)
                 .forEach(other -> world.block(isOutgoing ? host : other, isOutgoing ? other : host));
@@ -186,7 +198,7 @@ final class FaultInjector {
     private void damageDisk(SimulatedReplica replica) {
         Map<String, byte[]> oldDisk = oldDiskByReplica.getOrDefault(replica.getId(), Map.of());
         cluster.group
-                .getReplicas()
+                .getMembers()
                 .forEach(each ->
                         oldDiskByReplica.put(each.getId(), each.getLogStorage().copyFiles()));
         if (damagedReplica != null && !damagedReplica.isReady()) {

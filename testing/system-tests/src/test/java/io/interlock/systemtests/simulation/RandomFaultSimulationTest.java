@@ -51,6 +51,11 @@ class RandomFaultSimulationTest {
         runSeeds(SEED_COUNT, seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS));
     }
 
+    @Test
+    void keepsEveryPromiseAtThreeSites() {
+        runSeeds(Integer.getInteger("simulation.seedCount", 24), SimulationRun::runSeedAtThreeSites);
+    }
+
     /** 72 seeds cover every pair of behaviors once. */
     @Test
     void keepsEveryPromiseWithDeviatingOutstations(@TempDir Path directory) {

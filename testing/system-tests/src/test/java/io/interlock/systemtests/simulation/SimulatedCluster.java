@@ -5,6 +5,7 @@ import static io.interlock.core.model.Position.OPEN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.RuleModes;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.gateway.Gateway;
@@ -78,9 +79,13 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(long seed, int replicaCount, RuleModes rules, Iec104Field iec104) {
+        this(seed, replicaCount, rules, iec104, null);
+    }
+
+    SimulatedCluster(long seed, int replicaCount, RuleModes rules, Iec104Field iec104, String logOnlyId) {
         this.iec104 = iec104;
         world = new SimulatedWorld(seed);
-        group = new SimulatedReplicaGroup(world, replicaCount, MODEL, rules);
+        group = new SimulatedReplicaGroup(world, replicaCount, MODEL, rules, FormatLevel.NEWEST, logOnlyId);
         checkers.addAll(List.of(
                 new FreshnessChecker(device -> iec104.hidesTravel(device.substring(0, 1))),
                 new SingleUseChecker(),

@@ -57,11 +57,33 @@ final class SimulationRun {
             RuleModes rules,
             Iec104Field iec104,
             BiConsumer<SimulatedCluster, SimulatedOperators> furtherLoad) {
-        SimulatedCluster cluster = new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules, iec104);
+        return runFaults(
+                seed, new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules, iec104), iec104, null, furtherLoad);
+    }
+
+    /** The third site has a log-only voter in three of four seeds. */
+    static Summary runSeedAtThreeSites(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(
+                seed,
+                seed % 3 == 0 ? 3 : 5,
+                RuleModes.DEFAULTS,
+                Iec104Field.NONE,
+                seed % 4 == 0 ? null : SimulatedSites.THIRD_SITE_ID);
+        return runFaults(
+                seed, cluster, Iec104Field.NONE, new SimulatedSites(cluster), (unusedCluster, operators) -> {});
+    }
+
+    private static Summary runFaults(
+            long seed,
+            SimulatedCluster cluster,
+            Iec104Field iec104,
+            SimulatedSites sites,
+            BiConsumer<SimulatedCluster, SimulatedOperators> furtherLoad) {
         cluster.field.updateSettings(new ControlMessages.Settings(0, seed % 3 == 0 ? 50 : 5));
         SimulatedOperators operators = new SimulatedOperators(cluster);
         furtherLoad.accept(cluster, operators);
         FaultInjector faults = new FaultInjector(cluster);
+        faults.addSiteFaults(sites);
         // Some runs outlast the lifetime of a permit.
         cluster.runForMs(seed % 10 == 1 ? 50_000 : 15_000);
         faults.repairAllFaults();

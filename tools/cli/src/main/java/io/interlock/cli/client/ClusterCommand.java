@@ -19,7 +19,8 @@ public final class ClusterCommand extends ClientCommand {
                 new Table<ServiceStatus.Member>()
                         .addColumn("REPLICA", ServiceStatus.Member::replicaId)
                         .addColumn("ADDRESS", ServiceStatus.Member::address)
-                        .addColumn("VOTER", ServiceStatus.Member::isVoter));
+                        .addColumn("VOTER", ServiceStatus.Member::isVoter)
+                        .addColumn("LOG ONLY", ServiceStatus.Member::isLogOnly));
     }
 
     @Command(name = "add", description = "Add a replica, or change its address. It votes once it has caught up.")

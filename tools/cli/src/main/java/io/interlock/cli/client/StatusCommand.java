@@ -2,14 +2,19 @@ package io.interlock.cli.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.ClientSettings;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.ServiceStatus;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -19,25 +24,31 @@ import picocli.CommandLine.Command;
 public final class StatusCommand extends ClientCommand {
     private static final long MAX_TIMEOUT_MS = 3000;
 
-    /** Has either a {@code status} or an {@code error}. */
+    /** Has a {@code status}, an {@code error}, or the {@code logOnlyVoter} that listens at {@code url} as a replica sees it. */
     private record ReplicaReport(
             String url,
             @Nullable ServiceStatus status,
-            @Nullable String error) {
+            @Nullable String error,
+            @JsonInclude(JsonInclude.Include.NON_NULL) ServiceStatus.@Nullable Member logOnlyVoter) {
         @Nullable
         Object getField(Function<ServiceStatus, Object> getter) {
             return status == null ? null : getter.apply(status);
         }
 
         boolean isReady() {
-            return status != null && status.ready();
+            return logOnlyVoter != null ? logOnlyVoter.isReady() : status != null && status.ready();
         }
     }
 
     private static final Table<ReplicaReport> REPLICAS = new Table<ReplicaReport>()
-            .addColumn("REPLICA", report -> report.getField(ServiceStatus::id))
+            .addColumn(
+                    "REPLICA",
+                    report -> report.logOnlyVoter() != null
+                            ? report.logOnlyVoter().replicaId()
+                            : report.getField(ServiceStatus::id))
             .addColumn("URL", ReplicaReport::url)
-            .addColumn("ROLE", report -> report.getField(ServiceStatus::role))
+            .addColumn(
+                    "ROLE", report -> report.logOnlyVoter() != null ? "LOG_ONLY" : report.getField(ServiceStatus::role))
             .addColumn("READY", ReplicaReport::isReady)
             .addColumn("VERSION", report -> report.getField(ServiceStatus::networkVersion))
             .addColumn(
@@ -60,11 +71,26 @@ public final class StatusCommand extends ClientCommand {
         return runWithSession(session -> {
             // A bad token or an unreachable cluster ends the command here, with its own exit code.
             session.getStatus().join();
-            List<ReplicaReport> reports = connection.getSettings().urls().stream()
-                    .map(this::queryReplica)
-                    .toList();
+            List<ReplicaReport> reports = new ArrayList<>();
+            connection.getSettings().urls().forEach(url -> reports.add(queryReplica(url)));
+            reports.addAll(describeLogOnlyVoters(reports));
             return printResult(reports, REPLICAS::formatRows, reports.stream().allMatch(ReplicaReport::isReady));
         });
+    }
+
+    /** A log-only voter has no API. It is ready if any replica says so, since one may be cut off from it. */
+    private static List<ReplicaReport> describeLogOnlyVoters(List<ReplicaReport> reports) {
+        Map<String, ServiceStatus.Member> voterById = new TreeMap<>();
+        reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.status()))
+                .flatMap(status -> status.members().stream())
+                .filter(ServiceStatus.Member::isLogOnly)
+                .forEach(voter ->
+                        voterById.merge(voter.replicaId(), voter, (first, second) -> first.isReady() ? first : second));
+        return voterById.values().stream()
+                .map(voter -> new ReplicaReport(
+                        voter.address(), null, voter.isReady() ? null : "unreachable, or see its /health/ready", voter))
+                .toList();
     }
 
     private static String describeFormatLevel(ServiceStatus status) {
@@ -84,10 +110,10 @@ public final class StatusCommand extends ClientCommand {
         ClientSettings single = all.withUrls(List.of(url)).withTimeoutMs(Math.min(all.timeoutMs(), MAX_TIMEOUT_MS));
         try (InterlockClient client = InterlockClient.connect(single)) {
             return new ReplicaReport(
-                    url, client.openSession(connection.getToken()).getStatus().join(), null);
+                    url, client.openSession(connection.getToken()).getStatus().join(), null, null);
         } catch (CompletionException e) {
             return new ReplicaReport(
-                    url, null, requireNonNullElse(e.getCause(), e).getMessage());
+                    url, null, requireNonNullElse(e.getCause(), e).getMessage(), null);
         }
     }
 }

@@ -59,6 +59,13 @@ public final class InitCommand implements Subcommand {
     List<String> replicas;
 
     @Option(
+            names = "--log-only-voter",
+            paramLabel = "HOST[:PORT]",
+            description = "The one of --replicas, at a small third site, that only stores the log and votes.")
+    @Nullable
+    String logOnlyVoter;
+
+    @Option(
             names = "--gateways",
             required = true,
             split = ",",
@@ -98,7 +105,8 @@ public final class InitCommand implements Subcommand {
                 parseHosts("g", gateways, GATEWAY_PORT),
                 simulator == null ? null : parseHost("simulator", simulator, SIMULATOR_PORT),
                 true,
-                deploymentOptions.leaderTimeoutMs);
+                deploymentOptions.leaderTimeoutMs,
+                findLogOnlyVoterId());
         var fieldSettings =
                 new SimulatedField.Settings(0, deploymentOptions.stationsPerProcess, false, List.of(), false);
         ModelDefinition model = ModelFiles.read(modelFile);
@@ -126,6 +134,20 @@ public final class InitCommand implements Subcommand {
         System.out.println("Keep " + directory.getAuthorityDirectory()
                 + " offline: its key can impersonate any process or station.");
         return 0;
+    }
+
+    private @Nullable String findLogOnlyVoterId() {
+        if (logOnlyVoter == null) {
+            return null;
+        }
+        String address =
+                parseHost("--log-only-voter", logOnlyVoter, REPLICA_PORT).getHttpAddress();
+        return parseHosts("r", replicas, REPLICA_PORT).stream()
+                .filter(replica -> replica.getHttpAddress().equals(address))
+                .findAny()
+                .orElseThrow(() -> new InvalidInputException(
+                        "--log-only-voter is \"" + logOnlyVoter + "\", expected one of --replicas " + replicas))
+                .id();
     }
 
     private void printStartCommand(Host host, String command, Path configurationFile) {

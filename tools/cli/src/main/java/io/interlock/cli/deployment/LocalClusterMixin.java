@@ -18,6 +18,11 @@ public final class LocalClusterMixin {
     @Nullable
     Integer replicaCount;
 
+    @Option(
+            names = "--log-only-voter",
+            description = "Makes r3 a voter that only stores the log, as at a small third site.")
+    boolean hasLogOnlyVoter;
+
     @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
     @Nullable
     Integer gatewayCount;
@@ -63,6 +68,7 @@ public final class LocalClusterMixin {
         return LocalClusterOptions.of(modelFile, directory)
                 .withRules(deploymentOptions.rulesFile)
                 .withReplicas(replicaCount)
+                .withLogOnlyVoter(hasLogOnlyVoter)
                 .withGateways(gatewayCount)
                 .withLeaderTimeoutMs(deploymentOptions.leaderTimeoutMs)
                 .withStationsPerProcess(deploymentOptions.stationsPerProcess)

@@ -8,6 +8,7 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.server.process.HostReplacementFile;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -41,11 +42,19 @@ public final class RecoverCommand implements Subcommand {
                     "Instead, state that this empty replica replaces the lost host of its id, while the cluster has no leader.")
     boolean replacesHost;
 
+    @Option(
+            names = "--voter-data",
+            paramLabel = "DIRECTORY",
+            description = "A copy of the data directory of the stopped log-only voter, whose later entries are kept.")
+    @Nullable
+    Path voterDirectory;
+
     @Override
     public Integer call() {
         if (replacesHost) {
-            if (isDryRun || isConfirmed) {
-                throw new InvalidInputException("--replace-host excludes --dry-run and --accept-data-loss");
+            if (isDryRun || isConfirmed || voterDirectory != null) {
+                throw new InvalidInputException(
+                        "--replace-host excludes --dry-run, --voter-data and --accept-data-loss");
             }
             HostReplacementFile.create(Json.read(configurationFile, ReplicaConfiguration.class));
             System.out.println(
@@ -54,7 +63,7 @@ public final class RecoverCommand implements Subcommand {
         }
         if (isDryRun) {
             ClusterRecovery.checkSurvivor(
-                    Json.read(configurationFile, ReplicaConfiguration.class), System.out::println);
+                    Json.read(configurationFile, ReplicaConfiguration.class), voterDirectory, System.out::println);
             return 0;
         }
         if (!isConfirmed) {
@@ -62,7 +71,7 @@ public final class RecoverCommand implements Subcommand {
                     "decisions that only other replicas hold would be lost; keep the other survivors running, compare their logs with --dry-run, then pass --accept-data-loss");
         }
         long incarnation = ClusterRecovery.forceRecovery(
-                Json.read(configurationFile, ReplicaConfiguration.class), System.out::println);
+                Json.read(configurationFile, ReplicaConfiguration.class), voterDirectory, System.out::println);
         System.out.println(
                 "Recovered as incarnation " + incarnation
                         + ". Start this replica, then the others with empty data directories. Move their old ones away and keep them.");
