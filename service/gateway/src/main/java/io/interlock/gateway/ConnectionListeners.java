@@ -21,6 +21,7 @@ import io.interlock.gateway.owner.OwnershipAgent;
 import io.interlock.gateway.proxy.ScadaProxy;
 import io.interlock.gateway.relay.BacklogClient;
 import io.interlock.gateway.relay.ProxyClient;
+import io.interlock.gateway.relay.ProxyEnvironment;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
@@ -65,7 +66,8 @@ final class ConnectionListeners implements Cancellable {
     }
 
     StationDriver createIec104Driver(List<Outstation> outstations, @Nullable ProxySettings proxySettings) {
-        ScadaProxy.Environment proxyEnvironment = proxySettings == null ? null : createProxyEnvironment(proxySettings);
+        ProxyEnvironment proxyEnvironment =
+                proxySettings == null ? null : createProxyEnvironment("iec104", proxySettings);
         return new DialingDriver<>(outstations, driverEnvironment, (outstation, context, loop) -> {
             Agents agents = createAgents(outstation, context, loop);
             if (outstation.listProxyAddresses().isEmpty()) {
@@ -75,24 +77,33 @@ final class ConnectionListeners implements Cancellable {
                 throw new InvalidInputException("station '"
                         + outstation.getSettings().station() + "' has a proxyAddress, which needs iec104.proxy");
             }
-            ScadaProxy proxy =
-                    new ScadaProxy(proxyEnvironment, loop, outstation, agents.activation(), agents.ownership());
+            ScadaProxy proxy = new ScadaProxy(
+                    proxyEnvironment, agents.context(), outstation, agents.activation(), agents.ownership());
             serverSockets.addAll(proxy.startListening(
                     proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
             return new Iec104SessionFactory(agents.context(), outstation, proxy, proxy);
         });
     }
 
-    private ScadaProxy.Environment createProxyEnvironment(ProxySettings settings) {
+    private ProxyEnvironment createProxyEnvironment(String protocolName, ProxySettings settings) {
         ProxyClient client = new ProxyClient(
-                uplink, diagnoses, settings.user(), environment.random().nextLong());
+                uplink,
+                diagnoses,
+                protocolName,
+                settings.user(),
+                environment.random().nextLong());
         uplink.addListener(client);
         if (backlogs == null) {
             backlogs = new BacklogClient(uplink);
             uplink.addListener(backlogs);
         }
-        return new ScadaProxy.Environment(
-                settings, client, backlogs, ProxyMetrics.register(environment.registry()), environment.random());
+        return new ProxyEnvironment(
+                protocolName,
+                settings,
+                client,
+                backlogs,
+                ProxyMetrics.register(environment.registry()),
+                environment.random());
     }
 
     private Agents createAgents(DialedOutstation outstation, DriverContext context, EventLoop loop) {

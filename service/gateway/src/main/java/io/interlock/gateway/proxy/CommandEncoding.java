@@ -10,10 +10,12 @@ import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 
-/** Converts between the switch commands of IEC 104 and those of {@link SwitchCommands}, and sends the responses on {@code link}. */
-record CommandEncoding(ScadaLink link) implements SwitchCommands.Responder<RawAsdu> {
+/** Converts between the switch commands of IEC 104 and those of {@link SwitchCommands}. */
+final class CommandEncoding {
     /** A station accepts a time tag that is this much older, so a select that waited no longer is sent unchanged. */
     private static final long MAX_UNCHANGED_SELECT_AGE_MS = 1_000;
+
+    private CommandEncoding() {}
 
     /** {@code request} is an activation or deactivation of the switch {@code target}. */
     static ScadaCommand<RawAsdu> decodeCommand(RawAsdu request, CommandAddresses.Target target) {
@@ -40,16 +42,6 @@ record CommandEncoding(ScadaLink link) implements SwitchCommands.Responder<RawAs
                                 executeFrame,
                                 execute.operate().arrivalMs()),
                 executeFrame);
-    }
-
-    @Override
-    public void sendConfirmation(RawAsdu request, boolean isPositive) {
-        link.sendAsdu(request.createConfirmation(isPositive));
-    }
-
-    @Override
-    public void sendTermination(RawAsdu execute, boolean isPositive) {
-        link.sendAsdu(execute.createReply(Cause.ACTIVATION_TERMINATION, !isPositive));
     }
 
     /**

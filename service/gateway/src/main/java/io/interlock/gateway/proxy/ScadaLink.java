@@ -45,10 +45,6 @@ final class ScadaLink {
         link = new LinkLayer(LinkLayer.Role.CONTROLLED, parameters, connection::send, loop.getMonotonicTimeNs());
     }
 
-    boolean readsBuffer(EventBuffer<RawAsdu> buffer) {
-        return events.equals(buffer);
-    }
-
     boolean isStarted() {
         return link.isStarted();
     }

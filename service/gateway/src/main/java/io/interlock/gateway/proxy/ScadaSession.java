@@ -1,96 +1,59 @@
 package io.interlock.gateway.proxy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.proxy.RawAsdu.Category;
-import io.interlock.gateway.relay.ArrivalClock;
 import io.interlock.gateway.relay.ExecutedCommands;
+import io.interlock.gateway.relay.ProxySession;
 import io.interlock.gateway.relay.RelayStream;
 import io.interlock.gateway.relay.SwitchCommands;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
-import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
-import io.interlock.transport.TokenBuckets;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted SCADA connection. It decides for each request whether it is checked, relayed or rejected. */
-final class ScadaSession {
-    private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
-    private static final int MAX_COMMANDS_PER_SECOND = 200;
-    private static final int MAX_COMMAND_BURST = 2_000;
-
-    /** A frame that acknowledges data is not counted, because the outstation sets the rate of those. */
-    private static final int MAX_FRAMES_PER_SECOND = 1_000;
-
-    private static final int MAX_FRAME_BURST = 5_000;
-
-    /** A STARTDT counts as this many frames, because it queues the whole event buffer. */
-    private static final int FRAMES_PER_START = 100;
-
-    private final ScadaProxy.Context proxy;
-    private final Connection connection;
-    private final StationChannel channel;
+final class ScadaSession extends ProxySession<RawAsdu, RawAsdu> {
+    private final ScadaProxy.Shared shared;
     private final RequestRelay relay;
     private final ScadaLink link;
-    private final SwitchCommands<RawAsdu> commands;
-    private final RelayStream<RawAsdu> stream;
-    private final ArrivalClock arrivalClock;
-    private final Cancellable timer;
-    private final TokenBuckets<ScadaSession> commandTokens =
-            new TokenBuckets<>(MAX_COMMANDS_PER_SECOND, MAX_COMMAND_BURST);
-    private final TokenBuckets<ScadaSession> frameTokens = new TokenBuckets<>(MAX_FRAMES_PER_SECOND, MAX_FRAME_BURST);
 
     ScadaSession(
-            ScadaProxy.Context proxy,
+            ScadaProxy.Shared shared,
             Connection connection,
             RelayStream<RawAsdu> stream,
             StationChannel channel,
             RequestRelay relay,
             ExecutedCommands<RawAsdu> executedCommands) {
-        this.proxy = proxy;
-        this.connection = connection;
-        this.channel = channel;
+        super(shared.context(), connection, stream, channel, executedCommands);
+        this.shared = shared;
         this.relay = relay;
-        this.stream = stream;
         link = new ScadaLink(
-                proxy.loop(), connection, proxy.linkParameters(), stream.getBuffer(), proxy.recentEvents());
-        commands = new SwitchCommands<>(
-                proxy.loop(), proxy.client(), new CommandEncoding(link), proxy.requestIdGenerator(), executedCommands);
-        arrivalClock = new ArrivalClock(channel.getStationClockMs());
-        timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
+                proxy.loop(), connection, shared.linkParameters(), stream.getBuffer(), shared.recentEvents());
     }
 
     ScadaLink getLink() {
         return link;
     }
 
-    SwitchCommands<RawAsdu> getCommands() {
-        return commands;
+    @Override
+    protected boolean isStarted() {
+        return link.isStarted();
     }
 
-    /** Throws {@link InvalidInputException} if the connection must close. */
-    void receiveFrame(byte[] frame) {
+    @Override
+    protected void receiveFrame(byte[] frame) {
         if (LinkLayer.isStartRequest(frame)) {
-            IntStream.range(0, FRAMES_PER_START)
-                    .forEach(
-                            index -> frameTokens.consumeToken(this, proxy.loop().getMonotonicTimeNs()));
-            proxy.activation().activateWithoutLeader();
-            if (!proxy.activation().isActivated() || !stream.tryAdmitScada()) {
-                throw new InvalidInputException(ScadaProxy.INACTIVE_REASON);
-            }
+            startTransfer();
         }
         long acknowledgedCount = link.getAcknowledgedCount();
         RawAsdu request = link.receiveFrame(frame);
-        if ((request != null || link.getAcknowledgedCount() == acknowledgedCount) && !tryConsumeToken(frameTokens)) {
-            throw new InvalidInputException("the SCADA sends more than " + MAX_FRAMES_PER_SECOND + " frames a second");
+        // A frame that acknowledges data is not counted, because the outstation sets the rate of those.
+        if (request != null || link.getAcknowledgedCount() == acknowledgedCount) {
+            countFrame();
         }
         if (request != null) {
             RawAsdu rejection = handleRequest(request);
@@ -104,22 +67,32 @@ final class ScadaSession {
         sendDueRequests();
     }
 
-    void close(String reason) {
-        timer.cancel();
-        endRequests();
-        connection.close(reason);
+    @Override
+    protected void checkTimers() {
+        sendDueRequests();
+        link.checkTimers();
     }
 
-    private void endRequests() {
-        commands.endOperations();
+    @Override
+    protected void removeRelayedRequests() {
         relay.removeRequests(link);
+    }
+
+    @Override
+    public void sendConfirmation(RawAsdu request, SwitchCommands.Confirmation confirmation) {
+        link.sendAsdu(request.createConfirmation(confirmation == SwitchCommands.Confirmation.POSITIVE));
+    }
+
+    @Override
+    public void sendTermination(RawAsdu execute, boolean isPositive) {
+        link.sendAsdu(execute.createReply(Cause.ACTIVATION_TERMINATION, !isPositive));
     }
 
     /** Returns the reply that rejects {@code request}, or null if it is accepted. */
     private @Nullable RawAsdu handleRequest(RawAsdu request) {
         Category category = request.getCategory();
-        long arrivalMs = arrivalClock.estimateArrivalMs(channel.getStationClockMs());
-        List<Iec104Station> stations = proxy.addresses().listStations(request);
+        long arrivalMs = estimateArrivalMs();
+        List<Iec104Station> stations = shared.addresses().listStations(request);
         if (stations.stream().allMatch(Iec104Station::isShadow) && category != Category.INTERROGATION) {
             // The mirror of a malformed ASDU would end the outstation's connection, so it must end this one instead.
             AsduCodec.decodeAsdu(request.getBytes());
@@ -143,9 +116,9 @@ final class ScadaSession {
     }
 
     private @Nullable RawAsdu handleCommand(RawAsdu request, long arrivalMs) {
-        CommandAddresses.Target target = proxy.addresses().findTarget(request);
+        CommandAddresses.Target target = shared.addresses().findTarget(request);
         if (target == null) {
-            boolean isListed = proxy.addresses().getCommonAddresses().contains(request.getCommonAddress());
+            boolean isListed = shared.addresses().getCommonAddresses().contains(request.getCommonAddress());
             return request.createReply(isListed ? Cause.UNKNOWN_OBJECT_ADDRESS : Cause.UNKNOWN_COMMON_ADDRESS, true);
         }
         if (request.getCause() != Cause.ACTIVATION && request.getCause() != Cause.DEACTIVATION) {
@@ -160,11 +133,7 @@ final class ScadaSession {
         if (request.getCategory() != Category.SWITCH_COMMAND) {
             return request.createReply(Cause.UNKNOWN_OBJECT_ADDRESS, true);
         }
-        boolean isAccepted = (request.getCause() == Cause.DEACTIVATION || tryConsumeToken(commandTokens))
-                && commands.acceptCommand(
-                        CommandEncoding.decodeCommand(request, target),
-                        new SwitchCommands.Arrival(channel.getEpoch(), arrivalMs, channel.getStationClockMs()));
-        return rejectUnless(isAccepted, request);
+        return rejectUnless(submitCommand(CommandEncoding.decodeCommand(request, target)), request);
     }
 
     private boolean relayRequest(RawAsdu request, long arrivalMs) {
@@ -172,38 +141,16 @@ final class ScadaSession {
                 link,
                 request,
                 arrivalMs + OperatingTimes.DELIVERY_WINDOW_MS,
-                () -> proxy.relayReporter().reportRequest(request));
+                () -> shared.relayReporter().reportRequest(request));
     }
 
     private static @Nullable RawAsdu rejectUnless(boolean isAccepted, RawAsdu request) {
         return isAccepted ? null : request.createConfirmation(false);
     }
 
-    private boolean tryConsumeToken(TokenBuckets<ScadaSession> tokens) {
-        long nowNs = proxy.loop().getMonotonicTimeNs();
-        boolean hasToken = tokens.hasToken(this, nowNs);
-        if (hasToken) {
-            tokens.consumeToken(this, nowNs);
-        }
-        return hasToken;
-    }
-
     private void sendDueRequests() {
         if (proxy.activation().isStarted()) {
             relay.sendDueRequests();
-        }
-    }
-
-    private void checkTimers() {
-        arrivalClock.recordTick(channel.getStationClockMs());
-        sendDueRequests();
-        if (!proxy.activation().isActivated() && !proxy.activation().canActivateWithoutLeader()) {
-            close(ScadaProxy.INACTIVE_REASON);
-        }
-        try {
-            link.checkTimers();
-        } catch (InvalidInputException exception) {
-            close(String.valueOf(exception.getMessage()));
         }
     }
 }

@@ -4,7 +4,9 @@ import io.interlock.core.api.telemetry.RelayedEvent;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +17,9 @@ public final class EventBuffer<F extends RelayFrame> {
     private final BoundedQueue statusEvents = new BoundedQueue();
     private final BoundedQueue measurements = new BoundedQueue();
     private final Runnable statusAcknowledgementListener;
+    private final Map<Integer, Long> acknowledgedSequencesByAddress = new HashMap<>();
     private long lastSequence;
+    private long droppedObjectCount;
 
     /**
      * A frame for the SCADA, with its position among the events, or {@link #UNBUFFERED}.
@@ -44,8 +48,8 @@ public final class EventBuffer<F extends RelayFrame> {
             return previousCount - objectCount;
         }
 
-        void removeEntries(long lastRemovedSequence) {
-            while (!entries.isEmpty() && entries.getFirst().sequence() <= lastRemovedSequence) {
+        void removeAcknowledgedEntries() {
+            while (!entries.isEmpty() && isAcknowledged(entries.getFirst())) {
                 objectCount -= entries.removeFirst().frame().countObjects();
             }
         }
@@ -57,10 +61,15 @@ public final class EventBuffer<F extends RelayFrame> {
 
     public Entry<F> addEvent(F frame, boolean isStatus) {
         Entry<F> entry = new Entry<>(frame, ++lastSequence, false);
+        addEntry(entry, isStatus);
+        return entry;
+    }
+
+    /** Adds an entry of another buffer, in the order of that buffer. */
+    public void addEntry(Entry<F> entry, boolean isStatus) {
         BoundedQueue queue = isStatus ? statusEvents : measurements;
         queue.entries.add(entry);
-        queue.objectCount += frame.countObjects();
-        return entry;
+        queue.objectCount += entry.frame().countObjects();
     }
 
     /** Inserts the status events of earlier connections. Call it at most once, and before a SCADA has been sent an entry. */
@@ -73,28 +82,49 @@ public final class EventBuffer<F extends RelayFrame> {
     }
 
     /** Drops the oldest entries beyond the capacity, and returns the number of their objects. */
-    int dropExcessEntries() {
-        return statusEvents.dropExcessEntries() + measurements.dropExcessEntries();
+    public int dropExcessEntries() {
+        int objectCount = statusEvents.dropExcessEntries() + measurements.dropExcessEntries();
+        droppedObjectCount += objectCount;
+        return objectCount;
+    }
+
+    public long getDroppedObjectCount() {
+        return droppedObjectCount;
     }
 
     int getStatusEventCount() {
         return statusEvents.entries.size();
     }
 
-    /** Removes {@code entry}, which the SCADA has acknowledged, and all earlier ones. */
+    /** Removes {@code entry}, which the SCADA has acknowledged, and all earlier ones of its address. They are counted until those of other addresses before them are removed too. */
     public void acknowledgeEntry(Entry<F> entry) {
         int previousCount = getStatusEventCount();
-        statusEvents.removeEntries(entry.sequence());
-        measurements.removeEntries(entry.sequence());
+        acknowledgedSequencesByAddress.merge(entry.frame().getAcknowledgementAddress(), entry.sequence(), Math::max);
+        statusEvents.removeAcknowledgedEntries();
+        measurements.removeAcknowledgedEntries();
         if (getStatusEventCount() != previousCount) {
             statusAcknowledgementListener.run();
         }
     }
 
-    /** Returns the entries in the order of their arrival. */
-    public List<Entry<F>> listEntries() {
-        return Stream.concat(statusEvents.entries.stream(), measurements.entries.stream())
+    /** Returns the first {@code maxCount} unacknowledged entries, in the order of their arrival. */
+    public List<Entry<F>> listEntries(long maxCount) {
+        return Stream.of(statusEvents, measurements)
+                .flatMap(queue -> queue.entries.stream()
+                        .filter(entry -> !isAcknowledged(entry))
+                        .limit(maxCount))
                 .sorted(Comparator.comparingLong(Entry::sequence))
+                .limit(maxCount)
                 .toList();
+    }
+
+    public List<Entry<F>> listEntries() {
+        return listEntries(Long.MAX_VALUE);
+    }
+
+    private boolean isAcknowledged(Entry<F> entry) {
+        return entry.sequence()
+                <= acknowledgedSequencesByAddress.getOrDefault(
+                        entry.frame().getAcknowledgementAddress(), Long.MIN_VALUE);
     }
 }

@@ -26,6 +26,7 @@ public final class ProxyClient implements LeaderChannel.Listener {
 
     private final LeaderChannel leader;
     private final DiagnosisReporter diagnoses;
+    private final String protocolName;
     private final String user;
     private final Map<String, OpenRequest> requestsById = new LinkedHashMap<>();
 
@@ -42,7 +43,9 @@ public final class ProxyClient implements LeaderChannel.Listener {
     private record OpenRequest(String station, GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
 
     /** {@code runId} must differ for each start of a gateway. */
-    public ProxyClient(LeaderChannel leader, DiagnosisReporter diagnoses, String user, long runId) {
+    public ProxyClient(
+            LeaderChannel leader, DiagnosisReporter diagnoses, String protocolName, String user, long runId) {
+        this.protocolName = protocolName;
         this.runId = runId;
         this.leader = leader;
         this.diagnoses = diagnoses;
@@ -74,6 +77,11 @@ public final class ProxyClient implements LeaderChannel.Listener {
                 }
             }
         });
+    }
+
+    /** Shows {@code problem} in the link status of {@code station}, until the leader answers a command for it. Thread-safe. */
+    public void reportProblem(String station, String problem) {
+        leader.getLoop().execute(() -> diagnoses.reportProxyProblem(station, problem));
     }
 
     /** Reports an execute that was relayed in shadow mode. Thread-safe. */
@@ -138,8 +146,8 @@ public final class ProxyClient implements LeaderChannel.Listener {
                         request.station(),
                         result.rejection() == null
                                 ? null
-                                : "the SCADA's last command was rejected without a decision (iec104.proxy.user is '"
-                                        + user + "'): " + result.rejection());
+                                : "the SCADA's last command was rejected without a decision (" + protocolName
+                                        + ".proxy.user is '" + user + "'): " + result.rejection());
                 request.listener().accept(result);
             }
         }

@@ -6,4 +6,9 @@ public interface RelayFrame {
 
     /** Returns at least 1. */
     int countObjects();
+
+    /** Returns the address of the outstation whose events the SCADA acknowledges separately from those of the others. */
+    default int getAcknowledgementAddress() {
+        return 0;
+    }
 }

@@ -90,11 +90,13 @@ public final class RelayStream<F extends RelayFrame> {
         return entry;
     }
 
+    /** Tells the next connection that this one ends with an unanswered broadcast request. */
+    public void recordBroadcastFailure() {
+        appendRecord(new StreamRecord.BroadcastFailure());
+    }
+
     /** Leaves the status events to the next connection. */
-    public void endStream(boolean hasUnansweredBroadcast) {
-        if (hasUnansweredBroadcast) {
-            appendRecord(new StreamRecord.BroadcastFailure());
-        }
+    void endStream() {
         cancelFetch();
         isEnded = true;
         context.ownership().uploadRecords();

@@ -34,9 +34,20 @@ public final class SwitchCommands<F extends RelayFrame> {
     private final ExecutedCommands<F> executedCommands;
     private final List<Operation> operations = new ArrayList<>();
 
+    /** The answer to a select, an execute or a cancellation. */
+    public enum Confirmation {
+        POSITIVE,
+        /** A logged decision has refused the command, or its permit has ended. */
+        REFUSED,
+        /** The leader would not decide it, as for an account without authority. */
+        REJECTED,
+        /** No leader has answered in time, or the request was withdrawn. */
+        UNDECIDED
+    }
+
     /** Encodes the responses to the SCADA. */
     public interface Responder<F> {
-        void sendConfirmation(F request, boolean isPositive);
+        void sendConfirmation(F request, Confirmation confirmation);
 
         /** The command has ended, and {@code isPositive} is true if the switch has reached its target. */
         void sendTermination(F execute, boolean isPositive);
@@ -104,7 +115,7 @@ public final class SwitchCommands<F extends RelayFrame> {
                 .toList();
         if (request.step() == CommandChannel.Step.CANCEL) {
             selections.forEach(this::endOperation);
-            responder.sendConfirmation(frame, !selections.isEmpty());
+            responder.sendConfirmation(frame, selections.isEmpty() ? Confirmation.REFUSED : Confirmation.POSITIVE);
             return true;
         }
         Action action = request.action();
@@ -154,7 +165,7 @@ public final class SwitchCommands<F extends RelayFrame> {
                     operation.command, selection == null ? null : selection.latestSelect, timedFrame);
         }
         if (selection != null) {
-            confirmOperation(selection, !selection.hasEnded);
+            confirmSelection(selection);
             operations.remove(selection);
             operation.selectRequestId = selection.command.requestId();
         }
@@ -167,7 +178,7 @@ public final class SwitchCommands<F extends RelayFrame> {
     public void acceptDelivery(String requestId) {
         for (Operation operation : operations) {
             if (operation.command.requestId().equals(requestId)) {
-                confirmOperation(operation, true);
+                confirmOperation(operation, Confirmation.POSITIVE);
                 return;
             }
         }
@@ -200,9 +211,10 @@ public final class SwitchCommands<F extends RelayFrame> {
             if (result.rejection() == null) {
                 executedCommands.removeCommand(operation.command);
             }
+            confirmOperation(operation, result.rejection() == null ? Confirmation.REFUSED : Confirmation.REJECTED);
             endOperation(operation);
         } else if (operation.command.dispatch()) {
-            confirmOperation(operation, true);
+            confirmOperation(operation, Confirmation.POSITIVE);
             if (state != PermitState.DISPATCHED) {
                 responder.sendTermination(operation.request.frame(), state == PermitState.COMPLETED);
                 endOperation(operation);
@@ -210,7 +222,7 @@ public final class SwitchCommands<F extends RelayFrame> {
         } else {
             operation.permitId = result.permitId();
             operation.hasEnded |= state != PermitState.ISSUED;
-            confirmOperation(operation, !operation.hasEnded);
+            confirmSelection(operation);
             if (operation.hasEnded) {
                 client.releaseRequest(operation.command.requestId());
                 loop.schedule(ENDED_SELECTION_LIFETIME_NS, () -> operations.remove(operation));
@@ -218,9 +230,13 @@ public final class SwitchCommands<F extends RelayFrame> {
         }
     }
 
-    private void confirmOperation(Operation operation, boolean isPositive) {
+    private void confirmSelection(Operation selection) {
+        confirmOperation(selection, selection.hasEnded ? Confirmation.REFUSED : Confirmation.POSITIVE);
+    }
+
+    private void confirmOperation(Operation operation, Confirmation confirmation) {
         operation.timeout.cancel();
-        operation.unconfirmed.forEach(frame -> responder.sendConfirmation(frame, isPositive));
+        operation.unconfirmed.forEach(frame -> responder.sendConfirmation(frame, confirmation));
         operation.unconfirmed.clear();
         if (operation.selectRequestId != null) {
             client.releaseRequest(operation.selectRequestId);
@@ -229,7 +245,7 @@ public final class SwitchCommands<F extends RelayFrame> {
     }
 
     private void endOperation(Operation operation) {
-        confirmOperation(operation, false);
+        confirmOperation(operation, Confirmation.UNDECIDED);
         operations.remove(operation);
         client.releaseRequest(operation.command.requestId());
     }
