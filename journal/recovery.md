@@ -133,5 +133,5 @@ A safe design must hold all requests but openings until a follower proves a cont
 
 ## The start of a replica
 
-A suspect replica chooses a random boot nonce, and the leader appends that nonce to the log. The replica stops being suspect when it
-has applied the entry. Until its warm-up ends, it waits 1.6 times `leaderTimeoutMs` for a silent leader.
+A suspect replica chooses a random boot nonce, and the leader appends that nonce to the log. The replica stops being suspect when that
+entry [is committed in its log](takeover-under-load.md#a-follower-that-has-just-restarted). Until its warm-up ends, it waits 1.6 times `leaderTimeoutMs` for a silent leader.

@@ -1,11 +1,18 @@
 package io.interlock.replica;
 
+import io.interlock.replication.ElectionCause;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The counters and timers of a replica. {@code StatusTracker} registers the gauges. */
 public record ReplicaMetrics(
@@ -21,6 +28,7 @@ public record ReplicaMetrics(
         Counter unverifiedDecisions,
         Counter verificationMismatches,
         Counter leaderChanges,
+        Map<ElectionCause, Counter> electionsByCause,
         Counter logTimeJumps,
         Counter stationLosses,
         Counter telemetryProblems) {
@@ -39,9 +47,21 @@ public record ReplicaMetrics(
                 registerCounter(registry, "unverified.decisions", "Decisions that this follower left to the audit"),
                 registerCounter(registry, "verification.mismatches", "Checked decisions with another result"),
                 registerCounter(registry, "leader.changes", "New leaders that this replica has seen"),
+                Stream.of(ElectionCause.values())
+                        .collect(Collectors.toMap(
+                                Function.identity(),
+                                cause -> Counter.builder("interlock.elections")
+                                        .description(
+                                                "Elections that this replica has won, or has caused by its handover")
+                                        .tag("cause", cause.name().toLowerCase(Locale.ROOT))
+                                        .register(registry))),
                 registerCounter(registry, "log.time.jumps", "Takeovers that expired all permits and readings"),
                 registerCounter(registry, "station.losses", "Decreases in the number of fresh stations"),
                 registerCounter(registry, "telemetry.problems", "Gateway batches with input that was dropped"));
+    }
+
+    public void countElection(ElectionCause cause) {
+        Objects.requireNonNull(electionsByCause.get(cause)).increment();
     }
 
     private static Timer registerTimer(MeterRegistry registry, String name, String description) {

@@ -20,6 +20,9 @@ public interface LogListener {
      */
     void onLeaderReady(long term);
 
+    /** Reports an election that this replica has won, or has caused by its handover. Only one replica reports each. */
+    default void onElection(ElectionCause cause) {}
+
     /** Returns whether the entries since the last snapshot are slow to replay, so that one is due early. */
     default boolean isSnapshotRequested() {
         return false;

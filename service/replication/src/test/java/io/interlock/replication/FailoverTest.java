@@ -176,11 +176,15 @@ class FailoverTest {
         assertThat(cluster.getLeader()).isNotSameAs(leader);
     }
 
-    @Test
-    void waitsLongerForASilentLeaderWhileTheTimeoutIsExtended() {
+    /** Only a leader that has ended its warm-up is replaced sooner, if another follower suspects it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsLongerForASilentLeaderWhileTheTimeoutIsExtended(boolean isLeaderWarmingUp) {
         SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         SimulatedLogMember leader = cluster.getLeader();
         cluster.listFollowers().getFirst().log.setLeaderTimeoutExtended(true);
+        (isLeaderWarmingUp ? leader : cluster.listFollowers().getLast()).log.setLeaderTimeoutExtended(true);
+        cluster.runForMs(20);
 
         cluster.isolateReplica(leader.id);
 

@@ -32,6 +32,7 @@ final class SimulatedLogMember implements LogListener {
 
     final ReplicatedLog log;
     final List<byte[]> messages = new ArrayList<>();
+    final List<ElectionCause> electionCauses = new ArrayList<>();
     private final SimulatedLogCluster cluster;
 
     int entryCount;
@@ -117,6 +118,11 @@ final class SimulatedLogMember implements LogListener {
     @Override
     public void onLeaderChange(long term, String leaderId) {
         leaderTerm = 0;
+    }
+
+    @Override
+    public void onElection(ElectionCause cause) {
+        electionCauses.add(cause);
     }
 
     @Override

@@ -40,6 +40,7 @@ import io.interlock.replica.supervision.ScanScheduler;
 import io.interlock.replica.supervision.SupervisionMetrics;
 import io.interlock.replica.workers.FollowerVerifier;
 import io.interlock.replica.workers.StateWorkers;
+import io.interlock.replication.ElectionCause;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.Cancellable;
@@ -181,6 +182,11 @@ public final class Replica implements LogListener {
         return context.metrics().decisionDuration().count();
     }
 
+    /** Returns how many decisions of other replicas this process has checked again. Thread-safe. */
+    public long countVerifiedDecisions() {
+        return (long) context.metrics().verifiedDecisions().count();
+    }
+
     public ReplicaService getService() {
         return service;
     }
@@ -218,6 +224,11 @@ public final class Replica implements LogListener {
         if (leaderId == null) {
             receipts.answerHeldCopies();
         }
+    }
+
+    @Override
+    public void onElection(ElectionCause cause) {
+        context.metrics().countElection(cause);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.ElectionCause;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.ClusterState;
@@ -138,6 +139,10 @@ final class ApplicationDriver {
             unannouncedLeaderTerm = isLeader ? term : 0;
             listener.onLeaderChange(term, leaderId);
         });
+    }
+
+    void deliverElection(ElectionCause cause) {
+        loop.execute(() -> listener.onElection(cause));
     }
 
     /** Reports that every entry before the first one of {@code term}, which this replica leads, has been delivered. */

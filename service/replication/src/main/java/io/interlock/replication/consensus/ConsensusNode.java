@@ -1,6 +1,7 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.DivergedLogException;
+import io.interlock.replication.ElectionCause;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationEnvironment;
@@ -9,6 +10,7 @@ import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.model.BootNonces;
 import io.interlock.replication.model.ChunkedPayload;
+import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
@@ -88,6 +90,7 @@ final class ConsensusNode implements PeerListener {
     private List<Cancellable> tickers = List.of();
     private @Nullable Leadership leadership;
     private int announcedTerm;
+    private int lastLedTerm;
     private @Nullable MemberId announcedLeader;
     private boolean isFlushScheduled;
     private boolean isStorageFull;
@@ -132,12 +135,7 @@ final class ConsensusNode implements PeerListener {
                 raft, quorums, new StarvationDetector(loop::getMonotonicTimeNs, environment.applicationCpuTimeNs()));
         absences = new Absences(raft, network, () -> Math.ceilDiv(demotionDelayNs.getAsLong(), tickPeriodNs));
         elections = new Elections(
-                raft,
-                durableLog,
-                quorums,
-                environment.random(),
-                isLeaderTimeoutExtended,
-                Ticks.computeDiscoveryTicks(settings.leaderTimeoutMs()));
+                raft, durableLog, quorums, environment.random(), isLeaderTimeoutExtended, settings.leaderTimeoutMs());
         followerCommit = new FollowerCommit(raft, durableLog, quorums);
         readIndexes = new ReadIndexes(
                 raft,
@@ -162,8 +160,15 @@ final class ConsensusNode implements PeerListener {
                 retention);
         application = new ApplicationDriver(
                 environment.applicationLoop(), loop::getMonotonicTimeNs, listener, failures, snapshots::saveSnapshot);
-        statusReporter =
-                new StatusReporter(raft, durableLog, network, quorums, application, snapshots, () -> isStorageFull);
+        statusReporter = new StatusReporter(
+                raft,
+                durableLog,
+                network,
+                quorums,
+                application,
+                snapshots,
+                () -> isStorageFull,
+                () -> isBootConfirmed(application.getAppliedCluster()));
         status = statusReporter.createStatus(null);
     }
 
@@ -253,7 +258,7 @@ final class ConsensusNode implements PeerListener {
     public void onPeerClose(Peer peer) {
         followerCommit.onPeerClose(peer);
         if (peer.getMemberId().equals(raft.getLeader())) {
-            handleEvent(() -> elections.onLeaderLost("its connection closed"));
+            handleEvent(() -> elections.onLeaderLost(ElectionCause.CONNECTION_CLOSED));
         }
     }
 
@@ -332,7 +337,7 @@ final class ConsensusNode implements PeerListener {
         if (state.term() > raft.getTerm() && raft.getMembership().contains(peer.getMemberId())) {
             elections.onLaterTerm(state.term());
         } else if (peer.getMemberId().equals(raft.getLeader()) && !state.isLeader()) {
-            elections.onLeaderLost("it stepped down");
+            elections.onLeaderLost(ElectionCause.STEP_DOWN);
         } else if (peer.getMemberId().equals(raft.getLeader())) {
             elections.setLeaderImpaired(!state.hasLeader());
         } else {
@@ -376,7 +381,9 @@ final class ConsensusNode implements PeerListener {
     }
 
     private void onTick() {
-        if (application.getAppliedCluster().isBootConfirmed(raft.getSelf().replicaId(), bootNonce)) {
+        // The application need not have replayed the log, but a snapshot is complete only once it is installed.
+        if (isBootConfirmed(raft.getLog().getCluster())
+                && application.getAppliedIndex() >= raft.getLog().getBaseIndex()) {
             quorums.confirmSelf();
         }
         network.setAddresses(raft.getRegisteredAddresses());
@@ -404,6 +411,10 @@ final class ConsensusNode implements PeerListener {
         }
     }
 
+    private boolean isBootConfirmed(ClusterState cluster) {
+        return cluster.isBootConfirmed(raft.getSelf().replicaId(), bootNonce);
+    }
+
     /** Most fast ticks change nothing, and so need no flush. */
     private void onFastTick() {
         boolean hasSilentPeer = network.onFastTick(isWarmingUp.getAsBoolean());
@@ -412,8 +423,7 @@ final class ConsensusNode implements PeerListener {
                 MemberId leader = raft.getLeader();
                 Peer leaderPeer = leader == null ? null : network.findMember(leader);
                 if (leaderPeer != null && leaderPeer.isSilent()) {
-                    elections.onLeaderLost("it sent no keepalive for "
-                            + leaderPeer.getSilentFastTicks() * fastPeriodNs / 1_000_000 + " ms");
+                    elections.onLeaderLost(ElectionCause.SILENCE);
                 }
                 updateQuorumContact();
             });
@@ -457,7 +467,10 @@ final class ConsensusNode implements PeerListener {
         announcedTerm = raft.getTerm();
         announcedLeader = raft.getLeader();
         Leadership endedLeadership = leadership;
-        leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums, fitness, absences) : null;
+        leadership = raft.isLeader()
+                ? new Leadership(
+                        raft, durableLog, network, quorums, fitness, absences, elections.createWarmerVoterFilter())
+                : null;
 
         status = statusReporter.createStatus(leadership);
         application.deliverLeaderChange(announcedTerm, status.leaderId(), raft.isLeader());
@@ -466,10 +479,25 @@ final class ConsensusNode implements PeerListener {
         }
         readIndexes.onLeaderChange();
         if (endedLeadership != null) {
+            reportElection(endedLeadership.findHandOverCause());
             endedLeadership.onEnd();
+        }
+        if (raft.isLeader()) {
+            reportElection(elections.getCause());
+        }
+        if (announcedLeader != null && announcedTerm != lastLedTerm) {
+            lastLedTerm = announcedTerm;
+            elections.resetCause();
         }
         if (announcedLeader != null) {
             LOGGER.info("{} knows {} as leader of term {}", raft.getSelf(), announcedLeader, announcedTerm);
+        }
+    }
+
+    private void reportElection(@Nullable ElectionCause cause) {
+        if (cause != null) {
+            LOGGER.info("Term {} has begun, because {}", announcedTerm, cause.getDescription());
+            application.deliverElection(cause);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.ElectionCause;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.peer.ConsensusMessage.EarlyVote;
 import io.interlock.replication.peer.ConsensusMessage.RequestVote;
@@ -40,6 +41,7 @@ final class Elections {
     private final EarlyVoter earlyVoter;
     private final JoinDelay joinDelay;
     private final RandomGenerator random;
+    private final long fastPeriodNs;
     private final BooleanSupplier isLeaderTimeoutExtended;
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
     private final Set<Peer> refusingVoters = new LinkedHashSet<>();
@@ -63,6 +65,10 @@ final class Elections {
     /** Whether so many voters lost the leader before this one that one of them may be a candidate already. */
     private boolean isLate;
 
+    /** Why this replica campaigns, or null if the leader has asked it to. */
+    private @Nullable ElectionCause cause = ElectionCause.NO_LEADER;
+
+    private @Nullable MemberId lostLeader;
     private int lostLeaderTerm;
     private int lastOwnTerm = Integer.MIN_VALUE;
     private boolean isLeaderImpaired;
@@ -97,8 +103,9 @@ final class Elections {
             Quorums quorums,
             RandomGenerator random,
             BooleanSupplier isLeaderTimeoutExtended,
-            int discoveryTicks) {
-        this.remainingDiscoveryTicks = discoveryTicks;
+            int leaderTimeoutMs) {
+        remainingDiscoveryTicks = Ticks.computeDiscoveryTicks(leaderTimeoutMs);
+        fastPeriodNs = Ticks.computeFastPeriodNs(leaderTimeoutMs);
         this.raft = raft;
         this.durableLog = durableLog;
         this.quorums = quorums;
@@ -116,7 +123,7 @@ final class Elections {
             onLeaderContact();
         } else if (raft.getLeader() != null) {
             if (++silentLeaderTicks >= getLeaderTimeoutTicks()) {
-                onLeaderLost(isLeaderImpaired ? "it hears no quorum" : "it is silent");
+                onLeaderLost(isLeaderImpaired ? ElectionCause.LOST_QUORUM : ElectionCause.SILENCE);
             }
         } else if (durableLog.isHardStateDurable()) {
             leaderlessTicks++;
@@ -171,8 +178,35 @@ final class Elections {
         backoffExponent = 0;
     }
 
-    void onLeaderLost(String reason) {
+    /** Returns why this replica has campaigned, or null if the previous leader has handed over. */
+    @Nullable
+    ElectionCause getCause() {
+        return cause;
+    }
+
+    /** Call it when the leader of a new term is known. */
+    void resetCause() {
+        cause = raft.isLeader() ? ElectionCause.STEP_DOWN : ElectionCause.NO_LEADER;
+        lostLeader = null;
+    }
+
+    /** Returns a test for the voters that should lead instead of this replica, which has just won, because it is cold. */
+    Predicate<Peer> createWarmerVoterFilter() {
+        MemberId excludedLeader = lostLeader;
+        boolean isChosenSuccessor = cause == null;
+        return voter -> !isChosenSuccessor
+                && joinDelay.isColderThan(voter)
+                && !voter.getMemberId().equals(excludedLeader)
+                && !voter.isLogOnly()
+                && voter.hasRecentInput()
+                && !voter.getState().isSuspect()
+                && voter.getState().getFitness().isFit();
+    }
+
+    void onLeaderLost(ElectionCause newCause) {
         MemberId leader = raft.getLeader();
+        cause = newCause;
+        lostLeader = leader;
         raft.becomeFollower(raft.getTerm());
         lostLeaderTerm = raft.getTerm();
         dissentingVoters.clear();
@@ -188,7 +222,23 @@ final class Elections {
                 onVoteRequest(peer, request);
             }
         });
-        LOGGER.info("{} lost the leader {}: {}", raft.getSelf(), leader, reason);
+        Peer leaderPeer = findVoter(leader);
+        LOGGER.info(
+                "{} lost the leader {}: {}{}",
+                raft.getSelf(),
+                leader,
+                newCause.getDescription(),
+                leaderPeer == null
+                        ? ""
+                        : "; its last input is " + leaderPeer.getIdleFastTicks() * fastPeriodNs / 1_000_000
+                                + " ms old");
+    }
+
+    private @Nullable Peer findVoter(@Nullable MemberId member) {
+        return quorums.listConnectedVoters().stream()
+                .filter(voter -> voter.getMemberId().equals(member))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Another replica has started an election, or has won one. */
@@ -245,6 +295,12 @@ final class Elections {
         rivals.removeIf(peer -> !peer.isOpen());
         rivals.add(candidate);
         dissentingVoters.remove(candidate);
+        Peer leader = findVoter(raft.getLeader());
+        if (leader != null
+                && request.term() == raft.getTerm() + 1
+                && raft.getMembership().contains(candidate.getMemberId())) {
+            leader.recordSuspicion();
+        }
         // A deposed leader keeps its backoff. It has the longest log, and would win again although it is slow.
         if (request.term() > raft.getTerm()
                 && lastOwnTerm < raft.getTerm() - 1
@@ -325,6 +381,7 @@ final class Elections {
 
     void onStartElection(Peer sender, StartElection request) {
         if (request.term() == raft.getTerm() && sender.getMemberId().equals(raft.getLeader()) && raft.isVoter()) {
+            cause = null;
             startCandidacy(VoteKind.TRANSFER);
         }
     }

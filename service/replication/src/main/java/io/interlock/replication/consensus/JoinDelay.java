@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a replica that has recently joined a running cluster campaign later, because its code is not compiled yet. */
 final class JoinDelay {
+    /** For this long after it has joined, a replica is much slower than one that has run for this much longer. */
+    private static final int COLD_TICKS = Ticks.RECENT_JOIN_PERIOD / 4;
+
     private final Quorums quorums;
     private int recentJoinTicks;
 
@@ -22,6 +25,14 @@ final class JoinDelay {
 
     int getRecentJoinTicks() {
         return recentJoinTicks;
+    }
+
+    boolean isColderThan(Peer voter) {
+        TakeoverState takeover = voter.getState().takeover();
+        return recentJoinTicks > Ticks.RECENT_JOIN_PERIOD - COLD_TICKS
+                && takeover != null
+                && !takeover.isWarmingUp()
+                && recentJoinTicks - takeover.recentJoinTicks() >= COLD_TICKS;
     }
 
     /** The delay is relative to the survivor that has run longest, so that one of them has none. */

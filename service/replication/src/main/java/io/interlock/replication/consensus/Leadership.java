@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.ElectionCause;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicationException;
 import io.interlock.replication.model.MemberId;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One term as leader: accepts appends, and steps down or hands over when it should no longer lead. */
 final class Leadership {
@@ -34,11 +36,13 @@ final class Leadership {
     private static final int SLOW_DISK_TICKS = 200;
 
     /** An urgent transfer does not wait until the last entries are committed, which would cost a slow leader a round trip. */
-    private record Transfer(Peer target, boolean isUrgent, long deadlineTick, CompletableFuture<Void> result) {}
+    private record Transfer(
+            Peer target, ElectionCause cause, boolean isUrgent, long deadlineTick, CompletableFuture<Void> result) {}
 
     private final RaftCore raft;
     private final Quorums quorums;
     private final Fitness fitness;
+    private final Predicate<Peer> isWarmerVoter;
     private final SlowLinkDetector slowLink = new SlowLinkDetector();
     private final int term;
     private final LogShipper shipper;
@@ -62,7 +66,9 @@ final class Leadership {
             PeerNetwork network,
             Quorums quorums,
             Fitness fitness,
-            Absences absences) {
+            Absences absences,
+            Predicate<Peer> isWarmerVoter) {
+        this.isWarmerVoter = isWarmerVoter;
         this.fitness = fitness;
         this.raft = raft;
         this.quorums = quorums;
@@ -143,11 +149,16 @@ final class Leadership {
                             ? "no other voter is ready to lead"
                             : "replica " + successorId + " is not a ready voter, is log-only, or its disk lags");
         }
-        startTransferTo(target, /* isUrgent= */ false, result);
+        startTransferTo(target, ElectionCause.REQUESTED_HANDOVER, /* isUrgent= */ false, result);
     }
 
-    private void startTransferTo(Peer target, boolean isUrgent, CompletableFuture<Void> result) {
-        transfer = new Transfer(target, isUrgent, tickCount + Ticks.TRANSFER_TIMEOUT, result);
+    private void startTransferTo(Peer target, ElectionCause cause, boolean isUrgent, CompletableFuture<Void> result) {
+        LOGGER.atLevel(
+                        cause == ElectionCause.REQUESTED_HANDOVER || cause == ElectionCause.LOG_ONLY
+                                ? Level.INFO
+                                : Level.WARN)
+                .log("{} transfers leadership to {}: {}", raft.getSelf(), target.getMemberId(), cause.getDescription());
+        transfer = new Transfer(target, cause, isUrgent, tickCount + Ticks.TRANSFER_TIMEOUT, result);
         isElectionRequested = false;
     }
 
@@ -184,6 +195,8 @@ final class Leadership {
         shipper.flush();
         if (transfer == null && quorums.isLogOnly(raft.getSelf())) {
             handOverLog();
+        } else if (transfer == null && tickCount < Ticks.COLD_HANDOVER_PERIOD) {
+            handOverIfCold();
         }
         if (transfer != null && !isElectionRequested && canRequestElection(transfer)) {
             isElectionRequested = true;
@@ -200,6 +213,12 @@ final class Leadership {
                 : raft.getCommitIndex() == lastIndex && shipper.getAcceptedIndex(target) == lastIndex;
     }
 
+    /** Returns the cause of the election that this leader has asked a successor to start, or null. */
+    @Nullable
+    ElectionCause findHandOverCause() {
+        return transfer != null && isElectionRequested ? transfer.cause() : null;
+    }
+
     void onEnd() {
         raft.getLog().retainEntriesAfter(Long.MAX_VALUE);
         membershipChanges.onLeadershipEnd();
@@ -213,11 +232,11 @@ final class Leadership {
         boolean isDiskBehind = shipper.getAcceptedIndex(raft.getSelf()) < previousTickCommitIndex;
         previousTickCommitIndex = raft.getCommitIndex();
         slowDiskTicks = Math.clamp(slowDiskTicks + (isDiskBehind ? 1 : -1), 0, SLOW_DISK_TICKS);
-        String reason = findHandOverReason(application);
-        if (reason != null && findSuccessor(null) != null) {
-            LOGGER.warn("{} transfers leadership: {}", raft.getSelf(), reason);
+        ElectionCause cause = findUnfitness(application);
+        Peer successor = cause == null ? null : findSuccessor(null);
+        if (cause != null && successor != null) {
             slowDiskTicks = 0;
-            startTransfer(null, new CompletableFuture<>());
+            startTransferTo(successor, cause, /* isUrgent= */ false, new CompletableFuture<>());
         }
     }
 
@@ -234,11 +253,17 @@ final class Leadership {
                         == raft.getLog().getLastIndex())
                 .filter(peer -> !awaitsPreferred || isPreferred.test(peer))
                 .max(Comparator.comparing(isPreferred::test))
-                .ifPresent(successor -> {
-                    LOGGER.info(
-                            "{} transfers leadership to {}: it is log-only", raft.getSelf(), successor.getMemberId());
-                    startTransferTo(successor, /* isUrgent= */ true, new CompletableFuture<>());
-                });
+                .ifPresent(successor -> startTransferTo(
+                        successor, ElectionCause.LOG_ONLY, /* isUrgent= */ true, new CompletableFuture<>()));
+    }
+
+    /** A replica that has just started can win with the longest log, while its state lags and its code is not compiled. */
+    private void handOverIfCold() {
+        quorums.listConnectedVoters().stream()
+                .filter(peer -> isWarmerVoter.test(peer) && shipper.getAcceptedIndex(peer.getMemberId()) > 0)
+                .findFirst()
+                .ifPresent(successor -> startTransferTo(
+                        successor, ElectionCause.RECENT_START, /* isUrgent= */ true, new CompletableFuture<>()));
     }
 
     /** Compares this replica with the follower that would lead best. */
@@ -254,31 +279,31 @@ final class Leadership {
                 successor == null ? FitnessReport.UNKNOWN : successor.getState().getFitness();
         slowLink.onTick(own.roundTripTicks(), other.roundTripTicks());
         if (successor != null && (own.isStarved() || slowLink.isSlow()) && fitness.allowsHandOver()) {
-            LOGGER.warn(
-                    "{} transfers leadership: {}",
-                    raft.getSelf(),
-                    own.isStarved() ? "its state thread does not get to run" : "its links are slow");
             fitness.recordHandOver();
-            startTransferTo(successor, /* isUrgent= */ true, new CompletableFuture<>());
+            startTransferTo(
+                    successor,
+                    own.isStarved() ? ElectionCause.STARVATION : ElectionCause.SLOW_LINKS,
+                    /* isUrgent= */ true,
+                    new CompletableFuture<>());
         }
     }
 
-    private @Nullable String findHandOverReason(ApplicationDriver application) {
+    private @Nullable ElectionCause findUnfitness(ApplicationDriver application) {
         if (application.isInstalling()) {
-            return "it cannot serve until it has installed a snapshot";
+            return ElectionCause.SNAPSHOT;
         }
         // Before its first append, the application may block to replay the log, as that of a successor would.
         if (hasAppended && application.isStalled()) {
-            return "its state thread is stuck";
+            return ElectionCause.STUCK_STATE_THREAD;
         }
         if (slowDiskTicks == SLOW_DISK_TICKS) {
-            return "its disk is slow";
+            return ElectionCause.SLOW_DISK;
         }
         boolean isRegistered = raft.getLog()
                 .getCluster()
                 .addresses()
                 .containsKey(raft.getSelf().replicaId());
-        return !isRegistered && raft.canChangeMembership() ? "it was removed" : null;
+        return !isRegistered && raft.canChangeMembership() ? ElectionCause.REMOVAL : null;
     }
 
     private @Nullable Peer findSuccessor(@Nullable String requiredId) {

@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Decides whose votes and acknowledgements count. A restarted replica is suspect, because its disk may have been rolled
- * back, until it has applied an entry with its boot nonce. A quorum is therefore either
+ * back, until its log has a committed entry with its boot nonce. A quorum is therefore either
  *
  * <ul>
  *   <li>a normal Raft quorum of voters that are not suspect, or

@@ -25,7 +25,8 @@ record StatusReporter(
         Quorums quorums,
         ApplicationDriver application,
         SnapshotTransfers snapshots,
-        BooleanSupplier isStorageFull) {
+        BooleanSupplier isStorageFull,
+        BooleanSupplier hasAppliedBoot) {
     private static final int MAX_READY_LAG_ENTRIES = 10_000;
 
     ReplicationStatus createStatus(@Nullable Leadership leadership) {
@@ -90,7 +91,9 @@ record StatusReporter(
                 ? raft.getCommitIndex()
                 : leaderPeer.getState().commitIndex();
         long lagEntries = commitIndex - application.getAppliedIndex();
-        return lagEntries > MAX_READY_LAG_ENTRIES ? lagEntries + " committed entries are not applied yet" : "";
+        return lagEntries > MAX_READY_LAG_ENTRIES || !hasAppliedBoot.getAsBoolean()
+                ? lagEntries + " committed entries are not applied yet"
+                : "";
     }
 
     /** Returns an empty text once the committed voters and absent demoted members are the registered replicas with their current disks. */

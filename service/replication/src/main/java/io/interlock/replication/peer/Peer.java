@@ -60,6 +60,8 @@ public final class Peer {
     private boolean hasState;
     private int roundTripTicks;
     private long silentTicks;
+    private long idleFastTicks;
+    private long secondedTimeoutFastTicks = Long.MAX_VALUE;
     private long controlIdleTicks;
     private long remainingCopyTicks;
     private long sentSequence;
@@ -135,9 +137,21 @@ public final class Peer {
         return silentTicks < tickCount;
     }
 
-    /** Returns whether the keepalives of the peer have stopped. False for a peer that sends none. */
+    /** Returns whether the keepalives of the peer have stopped, or this replica seconds a suspicion of it. */
     public boolean isSilent() {
-        return silence.isSilent();
+        return silence.isSilent() || idleFastTicks >= secondedTimeoutFastTicks;
+    }
+
+    /**
+     * Records that another replica has lost this peer as its leader. This one then waits only half as long again as it has,
+     * even if its own timeout is longer because it has just started, or has been slow to read its input.
+     */
+    public void recordSuspicion() {
+        TakeoverState takeover = state.takeover();
+        if (takeover != null && !takeover.isWarmingUp() && idleFastTicks >= Ticks.MIN_SILENCE_FAST_TICKS / 2) {
+            secondedTimeoutFastTicks = Math.min(
+                    secondedTimeoutFastTicks, Math.max(Ticks.MIN_SECONDED_SILENCE_FAST_TICKS, idleFastTicks * 3 / 2));
+        }
     }
 
     /** Returns whether the peer has recently sent keepalives for only a small part of the time. */
@@ -145,8 +159,8 @@ public final class Peer {
         return silence.isMostlySilent();
     }
 
-    public int getSilentFastTicks() {
-        return silence.getSilentTicks();
+    public long getIdleFastTicks() {
+        return idleFastTicks;
     }
 
     /** Returns whether the peer can be expected to answer within a round trip. */
@@ -237,10 +251,13 @@ public final class Peer {
 
     void recordInput() {
         silence.onInput();
+        idleFastTicks = 0;
+        secondedTimeoutFastTicks = Long.MAX_VALUE;
     }
 
     /** The pauses of a process that warms up say nothing about its later ones, so neither side observes them. */
     void onFastTick(boolean isWarmingUp) {
+        idleFastTicks++;
         if (!hasState) {
             return;
         }

@@ -57,10 +57,6 @@ final class SilenceDetector {
         silentTicks = 0;
     }
 
-    int getSilentTicks() {
-        return silentTicks;
-    }
-
     boolean isSilent() {
         return silentTicks >= Ticks.MIN_SILENCE_FAST_TICKS && (silentTicks >= computeTimeoutTicks() || isMostlySilent);
     }

@@ -21,6 +21,9 @@ public final class Ticks {
     /** Five whole keepalive intervals. Keepalives flow in one direction, so this covers jitter and no round trip. */
     public static final int MIN_SILENCE_FAST_TICKS = 6;
 
+    /** The least silence after which a follower seconds the suspicion of another. It exceeds the heartbeat interval. */
+    public static final int MIN_SECONDED_SILENCE_FAST_TICKS = 9;
+
     /** How long a gap between the keepalives of a peer raises the timeout for its silence. */
     public static final int GAP_WINDOW_FAST_TICKS = 30_000;
 
@@ -43,6 +46,9 @@ public final class Ticks {
     public static final int RECENT_JOIN_PERIOD = 12_000;
 
     public static final int RECENT_JOIN_DELAY = 6;
+
+    /** How long such a replica tries to hand over after it has won. It covers the round trips that repair a follower's log. */
+    public static final int COLD_HANDOVER_PERIOD = 20;
 
     /** How long a leader continues while no responsive quorum follows it. No election waits for this. */
     public static final int QUORUM_TIMEOUT = 30;

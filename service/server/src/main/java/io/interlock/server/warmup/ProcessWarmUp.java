@@ -88,7 +88,10 @@ public final class ProcessWarmUp {
             DecisionWarmUp warmUp = new DecisionWarmUp(model, models);
             int commandCount = Math.min(MAX_COMMAND_COUNT, warmUp.getDeviceCount());
             for (int count = 0;
-                    count < commandCount && replica.countOwnDecisions() < MAX_COMMAND_COUNT && !Thread.interrupted();
+                    count < commandCount
+                            && count + replica.countOwnDecisions() + replica.countVerifiedDecisions()
+                                    < MAX_COMMAND_COUNT
+                            && !Thread.interrupted();
                     count++) {
                 long commandStartNs = System.nanoTime();
                 warmUp.runCommand();

@@ -144,13 +144,15 @@ public record BenchReport(
      * @param longestRequestMs the longest time of one request on a leader's state thread, or null if no replica told
      *     it. A replica keeps its maximum for some minutes, so this includes the warm-up.
      * @param electionCount the terms that began, whether a leader was elected in them or not
+     * @param electionCountsByCause from {@code interlock_elections_total}
      */
     public record ReplicaLoad(
             double meanPermitCount,
             int maxPermitCount,
             double meanStaleStationCount,
             @Nullable Double longestRequestMs,
-            long electionCount) {}
+            long electionCount,
+            Map<String, Long> electionCountsByCause) {}
 
     /**
      * Accidents include the warm-up. Mismatches are those of the replicas that responded, since their start.

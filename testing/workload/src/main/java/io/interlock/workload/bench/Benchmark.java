@@ -184,6 +184,7 @@ public final class Benchmark {
             @Nullable ConsoleTraffic consoles)
             throws InterruptedException {
         sampler.takeSample().join();
+        sampler.resetElectionCauses();
         ProcessMonitor monitor = new ProcessMonitor(cluster, processIds);
         Counters initialCounters = simulator.getCounters();
         long startTimeNs = System.nanoTime();

@@ -183,7 +183,9 @@ public final class ReportFormatter {
         output.format(
                 "%nOutstanding permits: mean %,.0f, max %,d. Stations that were not fresh: mean %,.0f%n",
                 load.meanPermitCount(), load.maxPermitCount(), load.meanStaleStationCount());
-        output.format("Elections: %,d%n", load.electionCount());
+        output.format(
+                "Elections: %,d%s%n",
+                load.electionCount(), load.electionCountsByCause().isEmpty() ? "" : " " + load.electionCountsByCause());
         if (load.longestRequestMs() != null) {
             output.format("Longest request on the state thread, warm-up included: %.1f ms%n", load.longestRequestMs());
         }
