@@ -58,6 +58,9 @@ final class PendingCall<T> {
     /** The rejection of the credential, which says nothing about the attempts before it. */
     private @Nullable ApiException credentialError;
 
+    /** The replica that has last answered with status 429. */
+    private @Nullable Endpoint sheddingEndpoint;
+
     private long timerId = -1;
     private ApiException lastError;
 
@@ -224,6 +227,7 @@ final class PendingCall<T> {
         }
         if (lastError.getStatus() == ApiException.OVERLOADED) {
             budget.recordOverload();
+            sheddingEndpoint = endpoint;
         }
         if (result.isDone()) {
             return;
@@ -304,12 +308,19 @@ final class PendingCall<T> {
             requestCopies(leaderIndex.getAsInt());
             return;
         }
-        int next = selectEndpoint();
+        int next = isShedByLeader() ? endpoints.indexOf(sheddingEndpoint) : selectEndpoint();
         if (next >= 0 && budget.tryAcquireRetry()) {
             sendRequest(next);
         } else if (inFlightCount + copyInFlightCount == 0 && lastError.getStatus() == ApiException.OVERLOADED) {
             failCall();
         }
+    }
+
+    /** A follower would forward the retry to the same leader, and the next timer would add a second attempt to its queue. */
+    private boolean isShedByLeader() {
+        return call.retryPolicy() == RetryPolicy.COPIED
+                && sheddingEndpoint != null
+                && sheddingEndpoint.isHealthyLeader();
     }
 
     /** A replica that has become the leader runs its copy like a request. */

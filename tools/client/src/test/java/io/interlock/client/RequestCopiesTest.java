@@ -12,6 +12,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +25,8 @@ class RequestCopiesTest {
 
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
     private final List<Boolean> successorCopyFlags = new CopyOnWriteArrayList<>();
+    private final List<Integer> attemptIndexes = new CopyOnWriteArrayList<>();
+    private final AtomicInteger remainingShedCount = new AtomicInteger();
     private volatile boolean isLeaderPaused;
     private volatile int leaderIndex;
 
@@ -68,6 +71,21 @@ class RequestCopiesTest {
     }
 
     @Test
+    void repeatsALoggedRequestOnlyAtTheLeaderThatShedIt() {
+        List<String> urls = IntStream.range(0, 3).mapToObj(this::startReplica).toList();
+        try (InterlockClient client = InterlockClient.connect(
+                ClientSettings.of(urls, null).withRetryDelayMs(500).withTimeoutMs(60_000))) {
+            Session session = client.openSession("token");
+            session.commitNoOperation().join();
+            attemptIndexes.clear();
+            remainingShedCount.set(2);
+
+            assertThat(session.commitNoOperation()).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(attemptIndexes).containsExactly(0, 0, 0);
+        }
+    }
+
+    @Test
     void allowsNoCopyForASecondAfterAnOverload() {
         RetryBudget budget = new RetryBudget();
         assertThat(budget.tryAcquireCopies()).isTrue();
@@ -95,7 +113,11 @@ class RequestCopiesTest {
         if (index == 0 && isLeaderPaused) {
             return;
         }
-        boolean isShed = request.path().equals("/v1/status");
+        boolean isAttempt = !isProbe && !request.headers().contains(ApiHeaders.COPY);
+        if (isAttempt) {
+            attemptIndexes.add(index);
+        }
+        boolean isShed = request.path().equals("/v1/status") || (isAttempt && remainingShedCount.getAndDecrement() > 0);
         if (index == SUCCESSOR_INDEX && isLeaderPaused && !isProbe && !isShed) {
             successorCopyFlags.add(request.headers().contains(ApiHeaders.COPY));
             leaderIndex = index;
