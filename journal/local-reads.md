@@ -54,9 +54,14 @@ The same command on a busy machine, as median; 90th percentile in ms. Each row a
 With 300 consoles and a model update on an idle machine, no read or stream failed in six runs. In the three with the final collector settings, the medians were 69 to 80 ms for a plan, 8 to 12 for a preview,
 and 6 to 10 for a station view or search. Their p99 was 40 to 1,200 ms, probably from the activation, after which the contexts for queries are rebuilt.
 
+## Repeated checks
+
+A plan's alternatives and its minimization reach the same readings many times, so a study now keeps each verdict under a hash of the changed readings. On two cores of a busy machine, a line's plan fell from 37 (p90 100) to 20 and 22 ms
+(41 and 46). A supply plan repeats almost no check, and gained nothing.
+
 ## What stands in the way
 
-- **A line's plan misses 20 ms.** Its profile is flat: a third labels and marks the grid four times, a quarter checks its steps and their alternatives, and a sixth searches for the supply after each opening.
+- **A line's plan just misses 20 ms.** Its profile is flat: a third checks its steps and their alternatives, a quarter labels and marks the grid four times, and a sixth searches for the supply after each opening.
 - **A whole-grid supply plan misses 1 s.** `SupplyPlanTimings 4200 1` took 3.1 to 4.1 s once warm, on the busy machine, for 16,554 steps. The checks of those steps take 40%, at about 0.1 ms each, and
   the route searches 20%. Only planning the separate dead areas in parallel could reach the target.
 - The overview and the scan still visit every node, in tight loops. Reusing the summaries of unchanged stations is the next step.

@@ -33,7 +33,6 @@ It compiles once instead of twice. Since those runs, the difference of the gatew
 ## Next
 
 - Run an update of 12,600 stations on a cluster. None has run with the chunks.
-- Trace the answers of over 100 ms around an activation. They wait in the state thread's queue. Suspects are the telemetry that gateways resend after a new catalog, and the
-  contexts that queries and verification rebuild at once.
+- Answers of 70 to 250 ms [remain around an activation](thread-priorities.md#measurements). The entry itself takes 20 ms (`StallTimings`). The telemetry that gateways resend after a new catalog is the next suspect.
 - A follower compiles the model when the proposal commits. An approval within the next seconds blocks its committed thread until then.
 - An upload could be parsed and hashed as a stream, which would avoid the expanded copy and the first definition.

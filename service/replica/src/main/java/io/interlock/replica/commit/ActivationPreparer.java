@@ -1,9 +1,11 @@
 package io.interlock.replica.commit;
 
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.decider.StateQueries;
 import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateVersion;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the migration to each proposed model close to the committed state, so that the activation applies only a small
- * difference. Used on the thread of that state.
+ * difference, and the permits have their supports on that model. Used on the thread of that state.
  */
 final class ActivationPreparer {
     private static final Logger LOGGER = LoggerFactory.getLogger(ActivationPreparer.class);
@@ -39,7 +41,7 @@ final class ActivationPreparer {
         if (!proposed.isEmpty() && isRunning.compareAndSet(false, true)) {
             executor.execute(() -> {
                 try {
-                    prepareProposedModels(applied.successor().openState());
+                    prepareProposedModels(applied.successor(), 1);
                 } finally {
                     isRunning.set(false);
                 }
@@ -47,10 +49,11 @@ final class ActivationPreparer {
         }
     }
 
-    static void prepareProposedModels(InterlockState state) {
-        for (EncodedModel model : state.getProposedModels()) {
+    /** As {@link StateQueries#prepareContexts}, for each proposed model. */
+    static void prepareProposedModels(StateVersion version, int contextCount) {
+        for (EncodedModel model : version.openState().getProposedModels()) {
             try {
-                var unused = state.prepareActivation(model);
+                StateQueries.prepareContexts(version, model, contextCount);
             } catch (RuntimeException e) {
                 // The model lacks a device or tag that is now in use. Until that ends, its approval is rejected too.
                 LOGGER.debug("Cannot prepare the activation of model {}", model.hash(), e);

@@ -35,7 +35,7 @@ public record ReplicaSnapshot(long archivedVersion, List<RestorePoint> restores,
 
     public InterlockState restoreState(ModelCache models) {
         InterlockState restored = InterlockState.fromSnapshot(BinaryCodec.decode(state, StateSnapshot.class), models);
-        ActivationPreparer.prepareProposedModels(restored);
+        ActivationPreparer.prepareProposedModels(restored.publishVersion(), 0);
         return restored;
     }
 }
