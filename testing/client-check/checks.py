@@ -35,7 +35,7 @@ class FieldTruth:
         return {value for _, value in changes[first:bisect.bisect_right(changes, (end_ns, True))]}
 
     def has_held(self, witness: dict[str, bool], start_ns: int, end_ns: int) -> bool:
-        return all(self.list_values(point, start_ns - MAX_READING_AGE_NS, end_ns) == {value} for point, value in witness.items())
+        return all(self.list_values(point, start_ns, end_ns) == {value} for point, value in witness.items())
 
 
 class History:
@@ -207,7 +207,7 @@ def list_probes(history: History, promise: str) -> Iterator[tuple[Json, int]]:
         answers = [attempt for attempt in attempts if attempt["status"] == 200 and attempt.get("promise") == promise]
         if answers:
             answer, send_ns = min(answers, key=lambda attempt: attempt["receiveNs"]), min(attempt["sendNs"] for attempt in attempts)
-            if history.truth.has_held(answer["witness"], answer.get("sinceNs", send_ns), answer["receiveNs"]):
+            if history.truth.has_held(answer["witness"], answer.get("sinceNs", send_ns - MAX_READING_AGE_NS), answer["receiveNs"]):
                 yield answer, send_ns
 
 
@@ -229,7 +229,7 @@ def check_withdrawals(history: History) -> Iterator[Case]:
 def check_races(history: History) -> Iterator[Case]:
     """The close of a bay's breaker and the opening of its disconnector never have issued permits at once."""
     for race in history.records["race"]:
-        if race["permitStates"] and history.truth.has_held(race["witness"], race["sendNs"], race["receiveNs"]):
+        if race["permitStates"] and history.truth.has_held(race["witness"], race["sendNs"] - MAX_READING_AGE_NS, race["receiveNs"]):
             yield Case(race["permitStates"].count("ISSUED") < 2, race)
 
 

@@ -22,6 +22,7 @@ from field_scenarios import FieldScenarios
 from recording import RecordingClient, read_json_lines
 
 FIELD_PROMISES = ("RECLOSING", "GRID_FOLLOWING", "WITHDRAWALS", "WRITE_SKEW")
+JOURNAL_PROMISES = ("READ_CONTENT", "DURABLE_RECORDS", "ONE_JOURNAL", "EXPIRED_REQUESTS", "EVENT_STREAM")
 EXPORT_TIMEOUT_S = 20
 
 
@@ -62,10 +63,12 @@ def record_run(cluster_file: Path, record_file: Path, field_files: list[Path], d
 
 def check_record(record_file: Path, field_files: list[Path]) -> bool:
     history = History(read_json_lines(record_file), FieldTruth(event for path in field_files for event in read_json_lines(path)))
-    has_passed = True
+    if not history.records["export"]:
+        print("No replica exported its journal, so the checks that compare with it are skipped.")
+    has_passed = bool(history.records["export"])
     print(f"{'Promise':20}{'Cases':>9}{'Violations':>12}  Corrupted record")
     for promise, check in CHECKS.items():
-        if promise in FIELD_PROMISES and not history.records["start"][0]["hasTrips"]:
+        if (promise in FIELD_PROMISES and not history.records["start"][0]["hasTrips"]) or (promise in JOURNAL_PROMISES and not history.records["export"]):
             continue
         cases = list(check(history))
         violations = [case.evidence for case in cases if not case.holds]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from checks import CHECKS, DEFINITE_READINGS, History
+from checks import CHECKS, DEFINITE_READINGS, MAX_READING_AGE_NS, History
 from recording import Json
 
 # The container, the key in it, and the wrong value.
@@ -33,7 +33,7 @@ def revert_reading(history: History) -> Corruption:
     for case in CHECKS["TRUE_READINGS"](history):
         _, send_ns, _, point, reading = case.evidence
         read = find_read(history, lambda candidate: candidate["sendNs"] == send_ns)
-        if history.truth.has_held({point: DEFINITE_READINGS[reading]}, send_ns, read["receiveNs"]):
+        if history.truth.has_held({point: DEFINITE_READINGS[reading]}, send_ns - MAX_READING_AGE_NS, read["receiveNs"]):
             return read["reply"]["readings"], point, "OPEN" if DEFINITE_READINGS[reading] else "CLOSED"
     raise IndexError("no read follows a change by over 2 s")
 
