@@ -4,6 +4,9 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.activation.ActivationClient;
 import io.interlock.gateway.activation.PeerGateways;
+import io.interlock.gateway.dnp3.Dnp3Observer;
+import io.interlock.gateway.dnp3.Dnp3Outstation;
+import io.interlock.gateway.dnp3.Dnp3SessionFactory;
 import io.interlock.gateway.driver.DialedOutstation;
 import io.interlock.gateway.driver.DialedStation;
 import io.interlock.gateway.driver.DialingDriver;
@@ -82,6 +85,16 @@ final class ConnectionListeners implements Cancellable {
             serverSockets.addAll(proxy.startListening(
                     proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
             return new Iec104SessionFactory(agents.context(), outstation, proxy, proxy);
+        });
+    }
+
+    StationDriver createDnp3Driver(List<Dnp3Outstation> outstations, @Nullable ProxySettings proxySettings) {
+        return new DialingDriver<>(outstations, driverEnvironment, (outstation, context, loop) -> {
+            Agents agents = createAgents(outstation, context, loop);
+            if (proxySettings != null || !outstation.listProxyAddresses().isEmpty()) {
+                throw new InvalidInputException("dnp3.proxy and proxyAddress are not supported for DNP3 stations");
+            }
+            return new Dnp3SessionFactory(agents.context(), outstation, agents.activation(), Dnp3Observer.NONE);
         });
     }
 

@@ -1,8 +1,9 @@
 package io.interlock.gateway;
 
-import static java.util.Objects.requireNonNull;
-
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.gateway.activation.PeerGateways;
+import io.interlock.gateway.dnp3.Dnp3Configuration;
+import io.interlock.gateway.dnp3.Dnp3Outstation;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
 import io.interlock.gateway.driver.StationSetups;
@@ -42,10 +43,10 @@ public final class Gateway implements AutoCloseable {
      * What a gateway runs on.
      *
      * @param network authenticates with the gateway's certificate
-     * @param plainNetwork reaches the IEC 104 stations that have no TLS
+     * @param plainNetwork reaches the dialed stations that have no TLS
      * @param random must not repeat its values after a restart
-     * @param wallClock used only for the time tags of IEC 104 commands and events
-     * @param recordDisk holds the write-ahead log, and is used only with IEC 104 stations
+     * @param wallClock used only for the time tags of commands and events
+     * @param recordDisk holds the write-ahead log, and is used only with dialed stations
      */
     public record Environment(
             EventLoop uplinkLoop,
@@ -65,11 +66,13 @@ public final class Gateway implements AutoCloseable {
         Iec104Configuration iec104 = configuration.iec104();
         List<Outstation> outstations =
                 iec104 == null ? List.of() : iec104.loadOutstations(environment.network()::resolveAddresses);
-        Uplink uplink = new Uplink(
-                uplinkLoop,
-                queue,
-                metrics,
-                StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
+        Dnp3Configuration dnp3 = configuration.dnp3();
+        List<Dnp3Outstation> dnp3Outstations =
+                dnp3 == null ? List.of() : dnp3.loadOutstations(environment.network()::resolveAddresses);
+        List<StationSetup> setups =
+                new ArrayList<>(StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
+        setups.addAll(StationSetups.describeStations(dnp3Outstations, dnp3 == null ? null : dnp3.proxy()));
+        Uplink uplink = new Uplink(uplinkLoop, queue, metrics, setups);
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
         uplink.addListener(diagnoses);
 
@@ -82,7 +85,8 @@ public final class Gateway implements AutoCloseable {
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);
-        for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink, diagnoses)) {
+        for (StationDriver driver :
+                createDrivers(configuration, outstations, dnp3Outstations, environment, uplink, diagnoses)) {
             components.add(driver.start(context));
         }
 
@@ -114,12 +118,14 @@ public final class Gateway implements AutoCloseable {
     private List<StationDriver> createDrivers(
             GatewayConfiguration configuration,
             List<Outstation> outstations,
+            List<Dnp3Outstation> dnp3Outstations,
             Environment environment,
             Uplink uplink,
             DiagnosisReporter diagnoses) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
-        OwnerPath path =
-                configuration.iec104() == null ? null : createOwnerPath(configuration.id(), environment, uplink);
+        OwnerPath path = configuration.iec104() == null && configuration.dnp3() == null
+                ? null
+                : createOwnerPath(configuration.id(), environment, uplink);
         PeerGateways peers = new PeerGateways(
                 configuration.id(),
                 configuration.stationAddress(),
@@ -127,7 +133,7 @@ public final class Gateway implements AutoCloseable {
                 environment.network(),
                 path == null ? null : path.getContradictionExchange());
         components.add(peers);
-        if (!outstations.isEmpty()) {
+        if (!outstations.isEmpty() || !dnp3Outstations.isEmpty()) {
             uplink.addListener(peers);
         }
         List<StationDriver> drivers = new ArrayList<>();
@@ -136,12 +142,18 @@ public final class Gateway implements AutoCloseable {
                 configuration.stationAddress(),
                 tuning.getProbeIntervalNs(),
                 peers::createHandler));
-        if (configuration.iec104() != null) {
+        if (path != null) {
             ConnectionListeners listeners = new ConnectionListeners(
-                    environment, tuning.getInterrogationIntervalNs(), uplink, diagnoses, peers, requireNonNull(path));
+                    environment, tuning.getInterrogationIntervalNs(), uplink, diagnoses, peers, path);
             components.add(listeners);
-            drivers.add(listeners.createIec104Driver(
-                    outstations, configuration.iec104().proxy()));
+            if (configuration.iec104() != null) {
+                drivers.add(listeners.createIec104Driver(
+                        outstations, configuration.iec104().proxy()));
+            }
+            if (configuration.dnp3() != null) {
+                drivers.add(listeners.createDnp3Driver(
+                        dnp3Outstations, configuration.dnp3().proxy()));
+            }
         }
         return drivers;
     }
@@ -161,7 +173,7 @@ public final class Gateway implements AutoCloseable {
         return path;
     }
 
-    /** As {@link OwnerPath#advanceHandover}. It returns true at once without IEC 104 stations. */
+    /** As {@link OwnerPath#advanceHandover}. It returns true at once without dialed stations. */
     public boolean advanceHandover() {
         return ownerPath == null || ownerPath.advanceHandover();
     }

@@ -4,18 +4,21 @@ import static io.interlock.core.Ranges.checkNumber;
 import static io.interlock.gateway.driver.StationSettings.checkAddress;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.gateway.dnp3.Dnp3Configuration;
+import io.interlock.gateway.driver.StationSettings;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.protocol.codec.Json;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a gateway's configuration file. Addresses are {@code host:port}, and paths are relative to the file.
  *
- * @param dataDirectory holds the write-ahead log of the IEC 104 stations
+ * @param dataDirectory holds the write-ahead log of the IEC 104 and DNP3 stations
  * @param stationAddress where the gateway accepts station links
  * @param replicas the address at which each replica accepts gateways, by replica id
  * @param metricsAddress where the gateway serves {@code /metrics}, or null for no endpoint
@@ -28,6 +31,7 @@ public record GatewayConfiguration(
         Map<String, String> replicas,
         @Nullable String metricsAddress,
         @Nullable Iec104Configuration iec104,
+        @Nullable Dnp3Configuration dnp3,
         @Nullable Tuning tuning) {
     public GatewayConfiguration {
         if (replicas.isEmpty()) {
@@ -37,6 +41,10 @@ public record GatewayConfiguration(
         replicas.forEach((replicaId, address) -> checkAddress("replicas." + replicaId, address));
         if (metricsAddress != null) {
             checkAddress("metricsAddress", metricsAddress);
+        }
+        if (iec104 != null && dnp3 != null) {
+            StationSettings.checkDistinctStations(Stream.concat(iec104.stations().stream(), dnp3.stations().stream())
+                    .toList());
         }
     }
 
@@ -51,6 +59,7 @@ public record GatewayConfiguration(
                 read.replicas,
                 read.metricsAddress,
                 read.iec104,
+                read.dnp3,
                 read.tuning);
     }
 
@@ -58,10 +67,10 @@ public record GatewayConfiguration(
         return tuning == null ? new Tuning(null, null, null, null, null) : tuning;
     }
 
-    /** Returns a configuration with default tuning, no metrics endpoint and no IEC 104 stations. */
+    /** Returns a configuration with default tuning, no metrics endpoint and no dialed stations. */
     public static GatewayConfiguration of(
             String id, Path tlsDirectory, String stationAddress, Map<String, String> replicas) {
-        return new GatewayConfiguration(id, tlsDirectory, null, stationAddress, replicas, null, null, null);
+        return new GatewayConfiguration(id, tlsDirectory, null, stationAddress, replicas, null, null, null, null);
     }
 
     /**
@@ -70,7 +79,7 @@ public record GatewayConfiguration(
      * @param eventLoopCount the threads that serve stations
      * @param batchIntervalMs the minimum time between two batches to the leader
      * @param probeIntervalMs the time between two probes of a station link
-     * @param interrogationIntervalMs the time between two general interrogations of an IEC 104 station
+     * @param interrogationIntervalMs the time between two polls of an IEC 104 or DNP3 station
      * @param maxStationUpdatesPerSecond the rate above which the gateway delays reading from a station
      */
     public record Tuning(

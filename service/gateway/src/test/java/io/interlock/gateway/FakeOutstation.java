@@ -38,6 +38,10 @@ final class FakeOutstation implements ConnectionHandler {
     Runnable startHandler = () -> {};
     int connectionCount;
     long lagMs;
+    int sentCount;
+
+    /** The latest receive sequence number of the gateway. */
+    int acknowledgedCount;
 
     /** Returns the further delay of each sent frame. */
     ToLongFunction<byte[]> transmissionDelayNs = frame -> 0;
@@ -82,11 +86,16 @@ final class FakeOutstation implements ConnectionHandler {
     }
 
     void sendEncodedAsdu(byte[] asdu) {
+        sentCount++;
         link.sendAsdu(asdu, process.getMonotonicTimeNs());
     }
 
     boolean isWindowOpen() {
         return link.isWindowOpen();
+    }
+
+    void closeConnection() {
+        connection.close("the test closes it");
     }
 
     boolean isStarted() {
@@ -126,6 +135,9 @@ final class FakeOutstation implements ConnectionHandler {
 
     @Override
     public void onFrame(byte[] payload) {
+        if ((payload[0] & 3) != 3) {
+            acknowledgedCount = (Byte.toUnsignedInt(payload[2]) | Byte.toUnsignedInt(payload[3]) << Byte.SIZE) >> 1;
+        }
         byte[] asduBytes = link.receiveFrame(payload, process.getMonotonicTimeNs());
         if (LinkLayer.isStartRequest(payload)) {
             startHandler.run();

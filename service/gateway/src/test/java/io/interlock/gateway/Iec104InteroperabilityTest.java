@@ -2,9 +2,7 @@ package io.interlock.gateway;
 
 import static io.interlock.core.testing.Polling.waitUntil;
 import static io.interlock.transport.TestPorts.findFreePort;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
@@ -20,8 +18,8 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
 import io.interlock.transport.Network;
+import io.interlock.transport.PacketCapture;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -68,7 +66,7 @@ class Iec104InteroperabilityTest {
                 null);
         gateway = new Gateway(
                 new GatewayConfiguration(
-                        "g1", directory, null, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null),
+                        "g1", directory, null, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null, null),
                 new Gateway.Environment(
                         loop,
                         List.of(loop),
@@ -119,37 +117,15 @@ class Iec104InteroperabilityTest {
 
     @Test
     void producesTrafficThatTsharkDecodesWithoutErrors() throws Exception {
-        Files.write(directory.resolve("frames.txt"), capturedLines);
-        runProgram("text2pcap", "-D", "-T", "2404,40000", "frames.txt", "frames.pcap");
-        assertThat(runProgram(
-                        "tshark", "-n", "-r", "frames.pcap", "-Y", "_ws.malformed || _ws.expert || !iec60870_104"))
+        PacketCapture capture = PacketCapture.writeCapture(directory, 2404, capturedLines);
+        assertThat(capture.runTshark("-Y", "_ws.malformed || _ws.expert || !iec60870_104"))
                 .isEmpty();
-        assertThat(runProgram(
-                        "tshark",
-                        "-n",
-                        "-r",
-                        "frames.pcap",
+        assertThat(capture.runTshark(
                         "-Y",
                         "iec60870_asdu.typeid == 59 && iec60870_asdu.causetx == 6",
                         "-Tfields",
                         "-eiec60870_asdu.ioa",
                         "-eiec60870_asdu.dco"))
                 .containsExactly("101\t0x82", "101\t0x02");
-    }
-
-    private List<String> runProgram(String... command) throws IOException, InterruptedException {
-        Process process;
-        try {
-            process = new ProcessBuilder(command)
-                    .directory(directory.toFile())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start();
-        } catch (IOException exception) {
-            assumeTrue(Boolean.parseBoolean(System.getenv("CI")), command[0] + " is not installed");
-            throw exception;
-        }
-        List<String> lines = process.inputReader(UTF_8).lines().toList();
-        assertThat(process.waitFor()).as("exit code of " + command[0]).isZero();
-        return lines;
     }
 }

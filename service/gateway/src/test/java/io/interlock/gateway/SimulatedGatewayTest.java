@@ -2,6 +2,7 @@ package io.interlock.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.gateway.dnp3.Dnp3Configuration;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.replication.storage.SimulatedStorage;
@@ -36,10 +37,22 @@ abstract class SimulatedGatewayTest {
     }
 
     void startGateway(Iec104Configuration iec104, GatewayConfiguration.Tuning tuning) {
+        startGateway(iec104, null, tuning);
+    }
+
+    void startGateway(Iec104Configuration iec104, Dnp3Configuration dnp3, GatewayConfiguration.Tuning tuning) {
         Network network = gatewayProcess.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"));
         Gateway unused = new Gateway(
                 new GatewayConfiguration(
-                        "g1", Path.of("tls"), null, "g1:1", Map.of("r1", "r1:1", "r2", "r2:1"), null, iec104, tuning),
+                        "g1",
+                        Path.of("tls"),
+                        null,
+                        "g1:1",
+                        Map.of("r1", "r1:1", "r2", "r2:1"),
+                        null,
+                        iec104,
+                        dnp3,
+                        tuning),
                 new Gateway.Environment(
                         gatewayProcess,
                         List.of(gatewayProcess),

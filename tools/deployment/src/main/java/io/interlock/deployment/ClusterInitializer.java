@@ -148,6 +148,7 @@ public final class ClusterInitializer {
                         mapAddresses(deployment.listFullReplicas(), Host::getLinkAddress),
                         gateway.getHttpAddress(),
                         null,
+                        null,
                         null));
         JvmOptions.writeForService(file, deployment, model);
         issuer.writeTlsFiles(

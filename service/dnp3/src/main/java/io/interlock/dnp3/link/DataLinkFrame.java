@@ -33,6 +33,11 @@ public record DataLinkFrame(int control, int destination, int source, byte[] use
         return destination >= MIN_BROADCAST_ADDRESS;
     }
 
+    /** Returns true for the answer to {@link FragmentChannel#requestLinkStatus}. */
+    public boolean isLinkStatus() {
+        return getFunction() == LINK_STATUS || getFunction() == NOT_SUPPORTED;
+    }
+
     int getFunction() {
         return control & FUNCTION_MASK;
     }

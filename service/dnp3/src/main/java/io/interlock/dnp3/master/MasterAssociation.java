@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The master's application layer for one outstation on one connection: it numbers requests, matches responses, and confirms them when the
  * caller allows it. It has no clock or socket.
  *
- * <p>Only a sequence number of four bits ties a response to its request. So one request is outstanding at a time, and none is repeated or
- * abandoned: after a timeout, or an {@link InvalidInputException}, the caller must close the connection.
+ * <p>Only a sequence number of four bits ties a response to its request. So one request is outstanding at a time, and none is repeated.
+ * After {@link #abandonRequest}, a late response can have the number of a later request. The caller must then date no values until
+ * it has got a response that no read can have caused. After an {@link InvalidInputException}, it must close the connection.
  */
 public final class MasterAssociation {
     /** What a received fragment is. Only the first three have new data, and only they count toward {@link #getReceivedCount}. */
@@ -37,6 +38,7 @@ public final class MasterAssociation {
     private final LatestFragment solicited = new LatestFragment();
     private final LatestFragment unsolicited = new LatestFragment();
     private int expectedSequence;
+    private int lastRequestSequence = -1;
     private boolean isRequestOutstanding;
     private boolean isResponseStarted;
     private long receivedCount;
@@ -56,10 +58,27 @@ public final class MasterAssociation {
         if (!canSendRequest()) {
             throw new IllegalStateException("the previous request is not answered and confirmed");
         }
-        isRequestOutstanding = true;
+        // After a response of 16 fragments, the outstation would take an equal request for a retry.
+        if (expectedSequence == lastRequestSequence) {
+            advanceSequence();
+        }
+        lastRequestSequence = expectedSequence;
+        isRequestOutstanding = request.expectsResponse();
         isResponseStarted = false;
-        fragmentSender.accept(ApplicationFragment.createRequest(expectedSequence, request.function(), request.blocks())
-                .encodeFragment());
+        fragmentSender.accept(
+                new ApplicationFragment(FIRST | FINAL | expectedSequence, request.function(), 0, request.objects())
+                        .encodeFragment());
+    }
+
+    /** Stops waiting for the response, and leaves its events unconfirmed. */
+    public void abandonRequest() {
+        isRequestOutstanding = false;
+        solicited.clear();
+        advanceSequence();
+    }
+
+    private void advanceSequence() {
+        expectedSequence = (expectedSequence + 1) & SEQUENCE_MASK;
     }
 
     public Match receiveFragment(ApplicationFragment fragment) {
@@ -93,7 +112,7 @@ public final class MasterAssociation {
             return Match.UNEXPECTED;
         }
         solicited.storeFragment(fragment);
-        expectedSequence = (expectedSequence + 1) & SEQUENCE_MASK;
+        advanceSequence();
         isResponseStarted = true;
         isRequestOutstanding = !fragment.hasFlag(FINAL);
         return isRequestOutstanding ? Match.PARTIAL_RESPONSE : Match.FINAL_RESPONSE;
@@ -108,6 +127,11 @@ public final class MasterAssociation {
         return solicited.isConfirmationDue || unsolicited.isConfirmationDue;
     }
 
+    /** Returns true if the latest fragment of a solicited response waits for its confirmation. */
+    public boolean isResponseUnconfirmed() {
+        return solicited.isConfirmationDue;
+    }
+
     /** Lets the outstation delete the events of the first {@code fragmentCount} received fragments. */
     public void confirmThrough(long fragmentCount) {
         confirmationLimit = Math.max(confirmationLimit, Math.min(fragmentCount, receivedCount));
@@ -120,6 +144,11 @@ public final class MasterAssociation {
         private @Nullable ApplicationFragment fragment;
         private long number;
         private boolean isConfirmationDue;
+
+        void clear() {
+            fragment = null;
+            isConfirmationDue = false;
+        }
 
         void storeFragment(ApplicationFragment received) {
             fragment = received;

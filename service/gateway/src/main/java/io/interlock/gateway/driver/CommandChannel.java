@@ -1,5 +1,6 @@
 package io.interlock.gateway.driver;
 
+import io.interlock.core.api.telemetry.FieldCommand;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the steps of one command for one connection. */
@@ -14,6 +15,17 @@ public interface CommandChannel {
     /** Returns why the configuration does not allow the command to be sent. If it is not null, no other method may be called. */
     @Nullable
     String describeObstacle();
+
+    /** Implements {@link #describeObstacle()}. {@code hasAddress} is true if the point list has the address that {@code command} needs. */
+    static @Nullable String describeObstacle(FieldCommand command, StationSettings settings, boolean hasAddress) {
+        if (settings.isShadow()) {
+            return "the station is in shadow mode";
+        }
+        return hasAddress
+                ? null
+                : "the point list has no " + (command.synchronize() ? "synchronize_address" : "command_address")
+                        + " for the device";
+    }
 
     /** Returns the {@link CommandResponse#commandKey} of its responses, which equal commands share. */
     long getCommandKey();

@@ -53,13 +53,17 @@ public abstract class OutstationSession extends DriverSession implements Station
     protected abstract boolean isStarted();
 
     /** {@code isEnabled} is false while the connection only listens to events. */
-    protected abstract void setRequestsEnabled(boolean isEnabled, long nowNs);
+    protected void setRequestsEnabled(boolean isEnabled, long nowNs) {}
 
     /** Returns false while the first catalog must wait. */
-    protected abstract boolean canAdoptCatalog(long nowNs);
+    protected boolean canAdoptCatalog(long nowNs) {
+        return true;
+    }
 
     /** Returns false if a reply to another master could count for a station that a model update adds. */
-    protected abstract boolean canAddStation(long nowNs);
+    protected boolean canAddStation(long nowNs) {
+        return true;
+    }
 
     /** {@code stationIndex} is an index of {@link DialedOutstation#stations}. */
     protected abstract void addStation(int stationIndex, StationListener listener, long nowNs);

@@ -68,13 +68,7 @@ final class Iec104CommandChannel implements CommandChannel {
 
     @Override
     public @Nullable String describeObstacle() {
-        if (settings.isShadow()) {
-            return "the station is in shadow mode";
-        }
-        return address == PointList.NO_ADDRESS
-                ? "the point list has no " + (command.synchronize() ? "synchronize_address" : "command_address")
-                        + " for the device"
-                : null;
+        return CommandChannel.describeObstacle(command, settings, address != PointList.NO_ADDRESS);
     }
 
     @Override

@@ -102,6 +102,7 @@ public final class GatewayBenchmark implements Callable<Integer> {
                     Map.of(LEADER.id(), leaderAddress),
                     null,
                     null,
+                    null,
                     new GatewayConfiguration.Tuning(eventLoopCount, batchIntervalMs, null, null, Integer.MAX_VALUE)));
             connectStations(catalog, gatewayAddress, stations);
             leader.unlinkedStations.await();

@@ -101,6 +101,7 @@ abstract class AbstractOutstationTest {
                         replicas,
                         null,
                         Json.read(directory.resolve(id + ".json"), Iec104Configuration.class),
+                        null,
                         null),
                 process,
                 process.createNetwork(new Identity(Identity.Role.GATEWAY, id)),

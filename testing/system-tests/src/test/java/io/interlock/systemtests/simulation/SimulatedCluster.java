@@ -180,6 +180,7 @@ final class SimulatedCluster {
                         replicas,
                         null,
                         iec104.createConfiguration(),
+                        null,
                         null),
                 new Gateway.Environment(
                         process,

@@ -1,0 +1,44 @@
+package io.interlock.gateway.dnp3;
+
+import io.interlock.dnp3.pointlist.Dnp3Point;
+import io.interlock.dnp3.pointlist.Dnp3PointListCsv;
+import io.interlock.gateway.driver.DialedStation;
+import io.interlock.gateway.driver.PointLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The settings of a DNP3 station and its rows of the point list. */
+public record ConfiguredDnp3Station(Dnp3Station settings, List<Dnp3Point> points) implements DialedStation {
+    /** Returns the rows of the switches and sensors, in the order of {@link #createLayout}. */
+    public List<Dnp3Point> listModelPoints() {
+        return points.stream().filter(point -> point.type().isInModel()).toList();
+    }
+
+    /** Each outstation address is a poll group. */
+    @Override
+    public PointLayout createLayout() {
+        return new PointLayout(
+                getId(),
+                settings.getProfile(),
+                settings.getMaxCommandDelayMs(),
+                listModelPoints().stream()
+                        .map(point -> new PointLayout.Point(
+                                point.point(),
+                                point.type().isSensor(),
+                                point.outstationAddress(),
+                                point.listMonitoredAddresses().size(),
+                                point.hasSynchronizeAddress()))
+                        .toList());
+    }
+
+    @Override
+    public Map<String, String> formatRows() {
+        return points.stream()
+                .collect(Collectors.toMap(Dnp3Point::point, point -> Dnp3PointListCsv.formatRow(getId(), point)));
+    }
+
+    public List<Integer> listOutstationAddresses() {
+        return points.stream().map(Dnp3Point::outstationAddress).distinct().toList();
+    }
+}
