@@ -1,7 +1,6 @@
 package io.interlock.core.kernel.contraction;
 
 import io.interlock.core.kernel.network.NetworkState;
-import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -72,14 +71,17 @@ public final class Contraction {
         changeCount = state.getChangeCount();
         for (int count = 0; count < maxCount && outdatedStations.size() > backlogSize; count++) {
             int station = outdatedStations.popInt();
-            stations.contractStation(station, pinnedPoint);
+            isJoined &= !stations.contractStation(station, pinnedPoint);
             isOutdatedByStation[station] = false;
         }
     }
 
     /** Returns whether {@link #applyChanges} with {@code point} would do nothing. */
     public boolean isCurrent(int point) {
-        return isJoined && changeCount == state.getChangeCount() && (point == pinnedPoint || point == IdIndex.ABSENT);
+        return isJoined
+                && outdatedStations.isEmpty()
+                && changeCount == state.getChangeCount()
+                && (point == pinnedPoint || point == IdIndex.ABSENT);
     }
 
     /** Returns a number that changes whenever a vertex may change. */
@@ -88,7 +90,7 @@ public final class Contraction {
     }
 
     public boolean isPlain(int point) {
-        return (stations.getStatus(point, pinnedPoint) & ~Status.ACTIVE) == 0;
+        return StationContractor.isPlain(state, point, pinnedPoint);
     }
 
     /** Returns the node that names the vertex of {@code node}. */
@@ -141,7 +143,6 @@ public final class Contraction {
     }
 
     private void invalidateStation(int station) {
-        isJoined = false;
         generation++;
         if (!isOutdatedByStation[station]) {
             isOutdatedByStation[station] = true;

@@ -54,7 +54,7 @@ final class GridComponents {
         for (int port = 0; port < portCount; port++) {
             int node = stations.nodeByPort[port];
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                if (stations.isBranch(model.getNodeStation(node), edge)) {
+                if (StationContractor.isBranch(model, model.getNodeStation(node), edge)) {
                     joinPorts(port, portByNode.get(adjacency.getTarget(edge)));
                 }
             }

@@ -24,12 +24,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Compares searches of the contracted graph with plain searches of single nodes. One contraction follows all changes of a
- * network. {@code -Dcontraction.seeds=N} scales the number of networks.
+ * Compares searches of the contracted graph with plain searches of single nodes. Two contractions follow all changes of a
+ * network, also to discarded versions, and use each other's summaries. {@code -Dcontraction.seeds=N} scales the number of networks.
  */
 class ContractionPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("contraction.seeds", 250);
     private static final int QUERIES_PER_SEED = 60;
+    private static final int QUERIES_PER_LAGGING_QUERY = 5;
     private static final int NODE_STEP_LIMIT = 2;
 
     private record Query(RandomNetwork network, Traversal traversal, WorldSet worlds, Frame frame) {
@@ -254,9 +255,12 @@ class ContractionPropertyTest {
         int relevantCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             RandomNetwork network = new RandomNetwork(seed);
-            Traversal traversal = new Traversal(network.model, new CountingMeter());
-            traversal.getGraphs().setNodeStepLimit(NODE_STEP_LIMIT);
+            List<Traversal> traversals = List.of(
+                    new Traversal(network.model, new CountingMeter()),
+                    new Traversal(network.model, new CountingMeter()));
+            traversals.forEach(traversal -> traversal.getGraphs().setNodeStepLimit(NODE_STEP_LIMIT));
             for (int index = 0; index < QUERIES_PER_SEED; index++) {
+                Traversal traversal = traversals.get(index % QUERIES_PER_LAGGING_QUERY == 0 ? 1 : 0);
                 network.changeState();
                 WorldSet worlds = network.drawWorlds();
                 try {
