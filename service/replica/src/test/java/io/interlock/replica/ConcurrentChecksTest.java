@@ -10,6 +10,8 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
@@ -156,6 +158,35 @@ class ConcurrentChecksTest {
         // The rejected command is no longer pending.
         group.awaitResult(submitOpening(leader, "next", "Q2"));
         assertThat(appends.getLast().answer().check().pendingCommands()).isEmpty();
+    }
+
+    @Test
+    void logsAnEmptyEntryWhileAHoldWaitsForItsCheck() {
+        CompletableFuture<Resource> hold =
+                submitRequest(leader, new Request.AddTag("hold", TagKind.HOLD, null, "bay1", null, "crew"));
+        group.awaitResult(submitRequest(leader, new Request.NoOperation("empty")));
+        assertThat(hold).isNotDone();
+
+        resumeWorkers();
+
+        assertThat(hold.resultNow()).isInstanceOf(Tag.class);
+        assertThat(leader.getCount("interlock.repeated.checks")).isZero();
+    }
+
+    @Test
+    void defersAnApprovalThatWouldOutdateTheCheckOfATag() {
+        List<CompletableFuture<Resource>> calls = List.of(
+                submitOpening(leader, "opening", "Q0"),
+                submitRequest(
+                        leader,
+                        new Request.AddTag("earth", TagKind.PORTABLE_EARTH, null, "bay1", null, "crew", true, null)));
+        advanceTime(10);
+
+        resumeWorkers();
+
+        assertThat(calls).allMatch(CompletableFuture::isDone);
+        assertThat(appends).map(Append::requestId).containsExactly("earth", "opening");
+        assertThat(leader.getCount("interlock.repeated.checks")).isOne();
     }
 
     @Test

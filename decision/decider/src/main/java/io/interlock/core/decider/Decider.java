@@ -9,6 +9,7 @@ import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.check.ArchiveLookup;
 import io.interlock.core.decider.check.DecisionContext;
+import io.interlock.core.decider.concurrent.CheckResult;
 import io.interlock.core.decider.concurrent.CheckedRequest;
 import io.interlock.core.decider.concurrent.RecentEntries;
 import io.interlock.core.decider.concurrent.RequestedCommand;
@@ -161,9 +162,10 @@ public final class Decider {
      * As {@link #decideRequest(Submission)}, without any search, unless the request no longer
      * needs one. Emits nothing and returns null if the entries since the check have outdated it.
      */
-    public @Nullable Receipt decideCheckedRequest(CheckedRequest checked) {
+    public @Nullable Receipt decideCheckedRequest(CheckResult.Completed checked) {
         // The permit of a dispatch may have expired in the last tick.
-        if (RequestedCommand.findCommand(state, checked.getSubmission().request()) == null) {
+        if (checked instanceof CheckedRequest
+                && RequestedCommand.findCommand(state, checked.getSubmission().request()) == null) {
             return decideRequest(checked.getSubmission());
         }
         EntryContent.Answer answer = checked.validateAnswer(state, recentEntries, logTimeMs, wallTimeMs);

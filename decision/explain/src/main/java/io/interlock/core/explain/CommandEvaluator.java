@@ -12,7 +12,6 @@ import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
-import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
@@ -38,7 +37,7 @@ public final class CommandEvaluator {
 
     private static final long STEPS_PER_NODE = 4;
 
-    /** A check of a logged decision lacks the leader's cached proofs, and is not on the critical path. */
+    /** For the second check of a logged decision, which may lack a proof that the leader had in its cache. */
     private static final long VERIFICATION_LIMIT_FACTOR = 10;
 
     private final TopologyState state;
@@ -75,9 +74,9 @@ public final class CommandEvaluator {
         return new CommandEvaluator(state, modes, texts, newStepLimit, loggedProofs);
     }
 
-    /** Returns an evaluator for a logged permit, which proves the command's own rules with {@code proofs} alone. */
+    /** Returns an evaluator for a logged permit, which proves the command's own rules with {@code proofs} alone, and writes no notes. */
     public CommandEvaluator withLoggedProofs(Map<ReasonCode, List<Step>> proofs) {
-        return new CommandEvaluator(state, modes, texts, VERIFICATION_LIMIT_FACTOR * stepLimit, proofs);
+        return new CommandEvaluator(state, modes, texts, stepLimit, proofs);
     }
 
     /** Checks a new command without an override. */
@@ -96,16 +95,18 @@ public final class CommandEvaluator {
         String permitId = request.permitId();
         state.getKernel().getGraphs().reduceBacklog();
         SwitchMovement movement = SwitchMovement.of(model, command);
-        ProofSearch search = new ProofSearch(
-                state.getWorkspace(),
-                stepLimit,
-                rule -> Rules.getMode(modes, rule, model, movement) == RuleMode.LOCKED);
-        if (loggedProofs != null) {
-            search.enableFullPermitProofs();
-        }
+        ProofSearch search = createSearch(movement, stepLimit);
         Judgment judgment = loggedProofs == null
                 ? state.getProofCache().judgeCommand(state.getKernel(), request, search)
-                : state.getKernel().judgeCommand(request, new LoggedProver(search, loggedProofs));
+                : state.getKernel()
+                        .judgeCommand(
+                                request,
+                                new LoggedProver(state.getProofCache().createProver(command, search), loggedProofs));
+        if (loggedProofs != null && dependsOnWorkLimit(judgment)) {
+            search = createSearch(movement, VERIFICATION_LIMIT_FACTOR * stepLimit);
+            search.enableFullPermitProofs();
+            judgment = state.getKernel().judgeCommand(request, new LoggedProver(search, loggedProofs));
+        }
         ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
         if (judgment.deviceRefusal() != null) {
             return new Verdict(
@@ -127,7 +128,25 @@ public final class CommandEvaluator {
                 List.copyOf(reasons),
                 authorization == null ? null : new Verdict.Approval(authorization, collectProofs(judgment, search)),
                 conflict == null ? listPreemptions(judgment.conflicts(), search) : List.of(),
-                new CommandNotes(state, movement, texts, search).listNotes(modes, reasons, judgment.unprovenRules()));
+                loggedProofs == null
+                        ? new CommandNotes(state, movement, texts, search)
+                                .listNotes(modes, reasons, judgment.unprovenRules())
+                        : List.of());
+    }
+
+    private ProofSearch createSearch(SwitchMovement movement, long searchStepLimit) {
+        return new ProofSearch(
+                state.getWorkspace(),
+                searchStepLimit,
+                rule -> Rules.getMode(modes, rule, model, movement) == RuleMode.LOCKED);
+    }
+
+    /** Returns false only if no longer search can authorize the command with fewer preemptions, or excuse fewer permits. */
+    private static boolean dependsOnWorkLimit(Judgment judgment) {
+        Authorization authorization = judgment.authorization();
+        return authorization == null
+                || !judgment.conflicts().isEmpty()
+                || authorization.getProvenViolations().stream().anyMatch(violation -> violation.permit() != null);
     }
 
     private static Map<ReasonCode, List<Step>> collectProofs(Judgment judgment, ProofSearch search) {
@@ -231,26 +250,6 @@ public final class CommandEvaluator {
     /** {@code waiver} is null unless the approval depends on an override. */
     public PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
         return new BasisFactory(state, texts).explainApproval(approval, waiver);
-    }
-
-    /** Proofs of overrides and of the absence of conflicts are not logged, so {@code search} finds them again. */
-    private record LoggedProver(ProofSearch search, Map<ReasonCode, List<Step>> proofs) implements Prover {
-        @Override
-        public List<Step> findProof(Claim claim) {
-            return claim.kind() == Claim.Kind.COMMAND_PASSES
-                    ? proofs.getOrDefault(claim.rule(), List.of())
-                    : search.findProof(claim);
-        }
-
-        @Override
-        public boolean hasReachedWorkLimit(Claim claim) {
-            return List.of().equals(proofs.get(claim.rule()));
-        }
-
-        @Override
-        public int getRegionStepLimit(Claim conflict, SwitchMovement command) {
-            return search.getRegionStepLimit(conflict, command);
-        }
     }
 
     private @Nullable Reason findBlockingConflict(

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.interlock.core.api.Request;
 import io.interlock.core.decider.concurrent.CheckResult;
 import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.CheckedTag;
 import io.interlock.core.decider.concurrent.ConcurrentChecker;
 import io.interlock.core.decider.concurrent.PendingCommands;
 import io.interlock.core.prover.search.WorkMeter;
@@ -27,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the workers check the commands and dispatches of one term, and repeats a check that is outdated. It checks one request
+ * Lets the workers check the commands, dispatches and tags of one term, and repeats a check that is outdated. It checks one request
  * for each device at a time. Used on the state thread. See journal/concurrent-checks.md.
  */
 final class CheckScheduler {
@@ -74,6 +75,12 @@ final class CheckScheduler {
 
     private final Map<String, Integer> waiterCountByUser = new HashMap<>();
     private final Queue<String> releasedDevices = new ArrayDeque<>();
+    /** The approvals that wait for the {@link #runningTag}, because they would outdate its check. */
+    private final List<CheckTask> deferredTasks = new ArrayList<>();
+
+    /** A worker sets it before it takes its version, and the state thread clears it when it takes the result. */
+    private volatile @Nullable CheckTask runningTag;
+
     private volatile boolean isClosed;
 
     /** The sequencer's side. */
@@ -82,7 +89,7 @@ final class CheckScheduler {
         boolean answerWithoutCheck(QueuedRequest request);
 
         /** Returns false if {@code checked} is outdated, and otherwise answers {@code request}. */
-        boolean logCheckedRequest(QueuedRequest request, CheckedRequest checked);
+        boolean logCheckedRequest(QueuedRequest request, CheckResult.Completed checked);
 
         void decideExclusively(QueuedRequest request);
 
@@ -134,8 +141,26 @@ final class CheckScheduler {
             startNextWaiter(releasedDevices.remove());
             return;
         }
+        if (outdatesRunningTag(task)) {
+            deferredTasks.add(task);
+            return;
+        }
+        if (task.isTag()) {
+            runningTag = null;
+            endedTasks.addAll(deferredTasks);
+            deferredTasks.clear();
+        }
         handleAttempt(task);
         resumeBlockedTasks();
+    }
+
+    /** Without this, a storm's dispatches would outdate every check of a tag. */
+    private boolean outdatesRunningTag(CheckTask task) {
+        CheckTask tag = runningTag;
+        return tag != null
+                && task.result instanceof CheckedRequest checked
+                && checked.isApproved()
+                && CheckedTag.isOutdatedByApproval(tag.request.submission().request(), checked.isDispatched());
     }
 
     /** Drops all requests without an answer, as the end of a term does. */
@@ -178,7 +203,7 @@ final class CheckScheduler {
                 handler.failRequest(task.request);
                 endTask(task);
             } else if (handler.answerWithoutCheck(task.request)
-                    || (task.result instanceof CheckedRequest checked
+                    || (task.result instanceof CheckResult.Completed checked
                             && handler.logCheckedRequest(task.request, checked))) {
                 endTask(task);
             } else if (task.result == null) {
@@ -196,8 +221,11 @@ final class CheckScheduler {
 
     private void queueLongCheck(CheckTask task) {
         context.metrics().hardRequests().increment();
-        if (queue.countWaitingTasks(true)
-                >= (task.request.priority().isUrgent() ? MAX_WAITING_LONG_CHECKS_IF_URGENT : MAX_WAITING_LONG_CHECKS)) {
+        if (!task.isTag()
+                && queue.countWaitingTasks(true)
+                        >= (task.request.priority().isUrgent()
+                                ? MAX_WAITING_LONG_CHECKS_IF_URGENT
+                                : MAX_WAITING_LONG_CHECKS)) {
             handler.shedRequest(
                     task.request, "The request needs a long search, and all workers of the leader are busy");
             endTask(task);
@@ -272,6 +300,9 @@ final class CheckScheduler {
         if (isClosed || speculative.readLogTimeMs() > task.request.deadlineLogTimeMs()) {
             return;
         }
+        if (task.isTag()) {
+            runningTag = task;
+        }
         try {
             var unused = workers.getContexts().runOn(speculative.getVersion(), state -> {
                 task.result = checkRequest(task, state);
@@ -291,7 +322,8 @@ final class CheckScheduler {
             return state.getTopology()
                     .getWorkspace()
                     .runInterruptibly(
-                            () -> isClosed || (task.isOverdue && meter.getStepCount() > minStepCount),
+                            // An undecided claim would reject a tag, which is never urgent.
+                            () -> isClosed || (task.isOverdue && !task.isTag() && meter.getStepCount() > minStepCount),
                             () -> meter.runWithin(
                                     task.isLimited ? SHORT_CHECK_STEPS : Long.MAX_VALUE,
                                     () -> ConcurrentChecker.checkRequest(

@@ -4,8 +4,11 @@ import io.interlock.core.decider.concurrent.CheckResult;
 import io.interlock.transport.Cancellable;
 import org.jspecify.annotations.Nullable;
 
-/** A command or dispatch between its admission and its answer. The queues that pass it between threads publish its fields. */
+/** A command, dispatch or tag between its admission and its answer. The queues that pass it between threads publish its fields. */
 final class CheckTask {
+    /** The {@link #device} of all holds and portable earths. Each outdates the check of any other, so one runs at a time. */
+    static final String NO_DEVICE = "";
+
     final QueuedRequest request;
     final String device;
 
@@ -32,6 +35,10 @@ final class CheckTask {
     CheckTask(QueuedRequest request, String device) {
         this.request = request;
         this.device = device;
+    }
+
+    boolean isTag() {
+        return device.equals(NO_DEVICE);
     }
 
     String getUser() {

@@ -11,11 +11,11 @@ import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
-import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.decider.Decider;
-import io.interlock.core.decider.concurrent.CheckedRequest;
+import io.interlock.core.decider.concurrent.CheckResult;
+import io.interlock.core.decider.concurrent.CheckedTag;
 import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.Effects;
@@ -320,17 +320,13 @@ public final class Sequencer {
         InterlockState state = speculative.getState();
         RequestedCommand command =
                 RequestedCommand.findCommand(state, request.submission().request());
-        if (command != null && state.getFormatLevel() >= ConcurrentCheck.FORMAT_LEVEL) {
-            checks.addRequest(request, command.device());
-        } else if (command != null || needsIndexes(request.submission().request())) {
+        if (command == null && !CheckedTag.needsCheck(request.submission().request())) {
+            decideRequest(request, decider -> decider.decideRequest(request.submission()));
+        } else if (state.getFormatLevel() < ConcurrentCheck.FORMAT_LEVEL) {
             decideExclusively(request);
         } else {
-            decideRequest(request, decider -> decider.decideRequest(request.submission()));
+            checks.addRequest(request, command == null ? CheckTask.NO_DEVICE : command.device());
         }
-    }
-
-    private static boolean needsIndexes(Request request) {
-        return request instanceof Request.AddTag addition && addition.kind() != TagKind.DO_NOT_OPERATE;
     }
 
     /** Borrows a worker's context, because the indexes of the state thread's own would first have to catch up. */
@@ -458,7 +454,7 @@ public final class Sequencer {
         }
 
         @Override
-        public boolean logCheckedRequest(QueuedRequest request, CheckedRequest checked) {
+        public boolean logCheckedRequest(QueuedRequest request, CheckResult.Completed checked) {
             return decideRequest(request, decider -> decider.decideCheckedRequest(checked));
         }
 

@@ -14,6 +14,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class FollowerVerifier {
     private static final int DECISIONS_PER_WORKER = 64;
 
     private static final int APPROVALS_PER_REHEARSAL = 3;
+    private static final long MIN_REHEARSAL_INTERVAL_MS = 20;
     private static final long MAX_REHEARSAL_STEPS = 40_000;
 
     private final StateWorkers workers;
@@ -41,6 +43,7 @@ public final class FollowerVerifier {
     private final ArrayDeque<LoggedDecision> pendingDecisions = new ArrayDeque<>();
     private final RecentEntries recentEntries = new RecentEntries();
     private long approvalCount;
+    private long nextRehearsalLogTimeMs;
     private long ownTerm = -1;
     private int activeWorkerCount;
     private boolean isKeepingUp;
@@ -92,7 +95,6 @@ public final class FollowerVerifier {
     }
 
     private synchronized @Nullable LoggedDecision takeDecision() {
-        // A new leader's requests do not wait for the decisions of its predecessor.
         if (workers.hasUrgentTask()) {
             metrics.unverifiedDecisions().increment(pendingDecisions.size());
             pendingDecisions.clear();
@@ -102,9 +104,14 @@ public final class FollowerVerifier {
     }
 
     private synchronized boolean isRehearsalDue(LoggedDecision logged) {
-        return logged.decision().outcome() != Outcome.REFUSED
+        boolean isDue = logged.decision().outcome() != Outcome.REFUSED
                 && pendingDecisions.size() < DECISIONS_PER_WORKER
-                && ++approvalCount % APPROVALS_PER_REHEARSAL == 0;
+                && ++approvalCount % APPROVALS_PER_REHEARSAL == 0
+                && logged.entry().logTimeMs() >= nextRehearsalLogTimeMs;
+        if (isDue) {
+            nextRehearsalLogTimeMs = logged.entry().logTimeMs() + MIN_REHEARSAL_INTERVAL_MS;
+        }
+        return isDue;
     }
 
     /** Verification takes the proofs of an approval from the log, so only this keeps their search compiled for a takeover. */
@@ -125,13 +132,25 @@ public final class FollowerVerifier {
     }
 
     private void verifyDecision(LoggedDecision pending) {
+        AtomicBoolean isInterrupted = new AtomicBoolean();
         String decisionId = pending.decision().decisionId();
         try {
             boolean isVerified = workers.getContexts().runOn(pending.predecessor(), state -> {
                 if (!DecisionVerifier.canReplayDecision(state, pending)) {
                     return false;
                 }
-                String mismatch = DecisionVerifier.findMismatch(state, pending);
+                String mismatch = state.getTopology()
+                        .getWorkspace()
+                        .runInterruptibly(
+                                () -> {
+                                    // A new leader's requests do not wait for the decisions of its predecessor.
+                                    isInterrupted.compareAndSet(false, workers.hasUrgentTask());
+                                    return isInterrupted.get();
+                                },
+                                () -> DecisionVerifier.findMismatch(state, pending));
+                if (isInterrupted.get()) {
+                    return false;
+                }
                 if (mismatch != null) {
                     metrics.verificationMismatches().increment();
                     LOGGER.error("Decision {} differs from this replica's result: {}", decisionId, mismatch);

@@ -40,11 +40,13 @@ final class ReleaseCheck {
     private final TopologyState topology;
     private final CommandEvaluator evaluator;
     private final GridModel model;
+    private final boolean writesNotes;
 
     /** The withdrawn ends if all switches with one of some {@link Status} flags are in one position, and those that the search met. */
     private record Assumption(IntSet ends, IntSet assumedSwitches, int flags, boolean isClosed) {}
 
-    ReleaseCheck(InterlockState state, TopologyState topology, CommandEvaluator evaluator) {
+    ReleaseCheck(InterlockState state, TopologyState topology, CommandEvaluator evaluator, boolean writesNotes) {
+        this.writesNotes = writesNotes;
         this.state = state;
         this.topology = topology;
         this.evaluator = evaluator;
@@ -76,7 +78,7 @@ final class ReleaseCheck {
                         ? evaluator.explainWithdrawal(command, end, ReasonCode.WITHDRAWN_CIRCUIT, mode)
                         : evaluator.explainWithdrawal(command, end, ReasonCode.TAGGED, RuleMode.LOCKED));
         Verdict.Approval approval = uncovered.isEmpty() ? verdict.approval() : null;
-        List<String> notes = approval == null ? List.of() : listTripNotes(command.device(), mode);
+        List<String> notes = approval == null || !writesNotes ? List.of() : listTripNotes(command.device(), mode);
         return ends.isEmpty() && notes.isEmpty()
                 ? verdict
                 : new Verdict(
@@ -135,7 +137,7 @@ final class ReleaseCheck {
                 : topology.getReading(other) != Reading.CLOSED
                         && OpenSwitches.hasUnreleasedTrip(state.getSupervision(), state.getTables(), other);
         RestrictedSwitches switches = RestrictedSwitches.amongWithdrawalsAndTrips(
-                state, isNoted.and(other -> OrderRules.findRestriction(state, other) != null));
+                state, device, isNoted.and(other -> OrderRules.hasRestriction(state, other)));
         return findEnds(CircuitSearch.assumeUnknownSwitchesOpen(topology), device, switches, MAX_NOTE_COUNT)
                 .intStream()
                 .mapToObj(end -> OrderRules.findRestriction(state, end))

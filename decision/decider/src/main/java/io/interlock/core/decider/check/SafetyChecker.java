@@ -83,7 +83,7 @@ public final class SafetyChecker {
         modes = state.getRuleModes();
         this.logTimeMs = logTimeMs;
         evaluator = new CommandEvaluator(topology, modes, new StationAges(tables, logTimeMs));
-        releaseCheck = checksReleases ? new ReleaseCheck(state, topology, evaluator) : null;
+        releaseCheck = checksReleases ? new ReleaseCheck(state, topology, evaluator, loggedProof == null) : null;
     }
 
     /** Returns the command on the switch {@code deviceId}, or throws {@link RejectedException}. */
@@ -190,8 +190,11 @@ public final class SafetyChecker {
         return getResult(SectionSet.class, command, () -> evaluator.findAffectedSections(command));
     }
 
-    /** {@code waiver} is null unless {@code approval} depends on an override. */
-    public PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
+    /** {@code waiver} is null unless {@code approval} depends on an override. A verification needs no basis, and gets null. */
+    public @Nullable PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
+        if (loggedProof != null) {
+            return null;
+        }
         return getResult(
                 PermitBasis.class,
                 Arrays.asList(approval.authorization(), waiver),
@@ -199,6 +202,9 @@ public final class SafetyChecker {
     }
 
     public EncodedProof encodeProof(Verdict.Approval approval) {
+        if (loggedProof != null) {
+            return loggedProof;
+        }
         Command command = approval.authorization().getRequest().command();
         return getResult(
                 EncodedProof.class,

@@ -74,7 +74,7 @@ public final class SearchResults {
     }
 
     /** Returns the result of {@code type} for an equal {@code input}. Without one, it records that of {@code search}, or throws if sealed. */
-    <T> T getResult(Class<T> type, Object input, Supplier<T> search) {
+    public <T> T getResult(Class<T> type, Object input, Supplier<T> search) {
         for (Result result : results) {
             if (type.isInstance(result.output()) && result.input().equals(input)) {
                 return type.cast(result.output());

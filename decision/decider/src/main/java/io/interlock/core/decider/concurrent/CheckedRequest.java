@@ -34,11 +34,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A command or dispatch that was decided on one version, and can be decided again on a later one without any search. */
-public final class CheckedRequest implements CheckResult {
+public final class CheckedRequest implements CheckResult.Completed {
     private final Submission submission;
     private final long term;
     private final ConcurrentCheck check;
     private final SearchResults results;
+    private final @Nullable EncodedProof loggedProof;
 
     /** Null if the request was rejected, or approved only because of a pending command. */
     private EntryContent.@Nullable Answer checkedAnswer;
@@ -53,6 +54,7 @@ public final class CheckedRequest implements CheckResult {
             InterlockState state, Submission submission, ConcurrentCheck check, @Nullable EncodedProof loggedProof) {
         this.submission = submission;
         this.check = check;
+        this.loggedProof = loggedProof;
         term = state.getTerm();
         results = new SearchResults(state.getVersion(), check.logTimeMs());
         TopologyState topology = state.getTopology();
@@ -74,7 +76,7 @@ public final class CheckedRequest implements CheckResult {
         if (isApproved() && !holdsWithoutPendingCommands(state)) {
             checkedAnswer = null;
         }
-        if (isApproved() && getDecision(requireNonNull(checkedAnswer)).outcome() == Outcome.DISPATCHED) {
+        if (isDispatched()) {
             Authorization authorization = requireNonNull(results.findAuthorization());
             Facts facts = createFacts(topology, authorization.getRequest());
             deviceReading =
@@ -85,6 +87,7 @@ public final class CheckedRequest implements CheckResult {
         }
     }
 
+    @Override
     public Submission getSubmission() {
         return submission;
     }
@@ -98,16 +101,15 @@ public final class CheckedRequest implements CheckResult {
         return checkedAnswer;
     }
 
+    public boolean isDispatched() {
+        return checkedAnswer != null && getDecision(checkedAnswer).outcome() == Outcome.DISPATCHED;
+    }
+
     public boolean isApproved() {
         return checkedAnswer != null && getDecision(checkedAnswer).outcome() != Outcome.REFUSED;
     }
 
-    /**
-     * Returns the answer to log after {@code state}, or null if the request must be checked again. It throws {@link
-     * RejectedException} if {@code state} rejects the request.
-     *
-     * @param recentEntries must end with the last entry of {@code state}
-     */
+    @Override
     public EntryContent.@Nullable Answer validateAnswer(
             InterlockState state, RecentEntries recentEntries, long logTimeMs, long wallTimeMs) {
         List<RecentEntries.Summary> laterEntries =
@@ -133,7 +135,8 @@ public final class CheckedRequest implements CheckResult {
         }
         try {
             EntryContent.Answer answer = RequestRouter.answerRequest(
-                    new DecisionContext(state, ArchiveLookup.EMPTY, logTimeMs, wallTimeMs, null, results), submission);
+                    new DecisionContext(state, ArchiveLookup.EMPTY, logTimeMs, wallTimeMs, loggedProof, results),
+                    submission);
             return checkedAnswer != null && hasSameResult(getDecision(checkedAnswer), getDecision(answer))
                     ? answer.withCheck(check)
                     : null;

@@ -7,7 +7,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.ConcurrentCheck;
 import java.util.List;
 
-/** Checks a command or dispatch on any thread, with the earlier pending commands counted as outstanding. */
+/** Checks a command, dispatch or tag on any thread. The first two count the earlier pending commands as outstanding. */
 public final class ConcurrentChecker {
     private ConcurrentChecker() {}
 
@@ -19,6 +19,9 @@ public final class ConcurrentChecker {
      */
     public static CheckResult checkRequest(
             InterlockState context, Submission submission, long minLogTimeMs, PendingCommands pending) {
+        if (CheckedTag.needsCheck(submission.request())) {
+            return new CheckedTag(context, submission, Math.max(minLogTimeMs, context.getLogTimeMs()));
+        }
         RequestedCommand command = RequestedCommand.findCommand(context, submission.request());
         // A command that breaks its own rules must not become pending: other checks would count its dangerous worlds.
         if (command == null || command.permitId() == null) {

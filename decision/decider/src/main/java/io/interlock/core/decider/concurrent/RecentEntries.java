@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SwitchRelease;
-import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.RecentTrips;
 import io.interlock.core.model.GridModel;
@@ -156,7 +155,7 @@ public final class RecentEntries {
         if (content instanceof EntryContent.Answer answer) {
             return switch (answer.receipt().submission().request()) {
                 // The decision is repeated with the do-not-operate tags of the entry's predecessor.
-                case Request.AddTag addition -> addition.kind() != TagKind.DO_NOT_OPERATE;
+                case Request.AddTag addition -> CheckedTag.needsCheck(addition);
                 case Request.ReleaseSwitches ignored ->
                     !(answer.receipt().reply() instanceof SwitchRelease release) || release.withdrawn();
                 case Request.ApproveChange ignored -> true;

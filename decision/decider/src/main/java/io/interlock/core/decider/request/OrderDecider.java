@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the requests of one user about switching orders. */
 public final class OrderDecider {
@@ -110,13 +111,20 @@ public final class OrderDecider {
         return command;
     }
 
+    private record CircuitFinding(@Nullable String obstacle) {}
+
     private void requireReleasedCircuits(SwitchingOrder order, int index) {
         OrderStep step = order.steps().get(index);
         Command resolved = context.createChecker().resolveCommand(step.device(), step.action(), step.synchronize());
         if (!resolved.isClose()) {
             return;
         }
-        String obstacle = OrderRules.findCloseObstacle(context.state(), resolved.device());
+        String obstacle = context.searchResults()
+                .getResult(
+                        CircuitFinding.class,
+                        resolved,
+                        () -> new CircuitFinding(OrderRules.findCloseObstacle(context.state(), resolved.device())))
+                .obstacle();
         if (obstacle != null) {
             throw RejectedException.createConflict(
                     "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));

@@ -40,6 +40,10 @@ final class TagDecider {
     private final DecisionContext context;
     private final GridModel model;
 
+    /** The results of all searches for a new tag. */
+    private record Findings(
+            List<String> obstacles, @Nullable String liveWarning) {}
+
     TagDecider(DecisionContext context) {
         this.context = context;
         model = context.state().getModel();
@@ -78,7 +82,14 @@ final class TagDecider {
                         .toList();
         DecisionContext.requireAuthority(user, stations);
         requireCapacity(user, request, target);
-        List<String> obstacles = findObstacles(request.kind(), target);
+        Findings findings = isOnDevice
+                ? searchFindings(request.kind(), target)
+                : context.searchResults()
+                        .getResult(
+                                Findings.class,
+                                List.of(target, context.getTables().stations().listPendingDevices()),
+                                () -> searchFindings(request.kind(), target));
+        List<String> obstacles = findings.obstacles();
         if (!obstacles.isEmpty() && !request.alreadyApplied()) {
             String advice = request.kind() == TagKind.PORTABLE_EARTH
                     ? " If a crew has already applied it, record it with alreadyApplied (--already-applied)."
@@ -92,7 +103,11 @@ final class TagDecider {
                 node,
                 stations,
                 obstacles.isEmpty() ? null : obstacles.getFirst(),
-                findLiveWarning(request.kind(), target));
+                findings.liveWarning());
+    }
+
+    private Findings searchFindings(TagKind kind, int target) {
+        return new Findings(findObstacles(kind, target), findLiveWarning(kind, target));
     }
 
     private @Nullable String findLiveWarning(TagKind kind, int target) {

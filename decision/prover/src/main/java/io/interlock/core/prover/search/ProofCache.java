@@ -77,13 +77,18 @@ public final class ProofCache {
 
     /** Lets {@code kernel} judge {@code request}, and uses {@code search} where it accepts no cached proof. */
     public Judgment judgeCommand(Kernel kernel, CommandRequest request, ProofSearch search) {
-        Judgment judgment = kernel.judgeCommand(request, new CachingProver(requireEntry(request.command()), search));
+        Judgment judgment = kernel.judgeCommand(request, createProver(request.command(), search));
         if (judgment.authorization() != null) {
             search.getCommandProofs()
                     .keySet()
                     .retainAll(judgment.authorization().getSupports().keySet());
         }
         return judgment;
+    }
+
+    /** Returns the prover of {@link #judgeCommand}, for one check of {@code command}. */
+    public Prover createProver(Command command, ProofSearch search) {
+        return new CachingProver(requireEntry(command), search);
     }
 
     private Entry requireEntry(Command command) {

@@ -88,12 +88,12 @@ public final class OrderRules {
     /** As the other overload, on the topology of {@code circuits}. A switch that {@code hasMoved} there needs no release. */
     public static @Nullable String findCloseObstacle(
             OrderContext state, CircuitSearch circuits, int device, IntPredicate hasMoved) {
-        IntPredicate isRestricted = other -> !hasMoved.test(other) && findRestriction(state, other) != null;
+        IntPredicate isRestricted = other -> !hasMoved.test(other) && hasRestriction(state, other);
         if (isRestricted.test(device)) {
             return findRestriction(state, device) + " A plan or order closes it only after a release.";
         }
         OptionalInt end = circuits.findRestrictedEnds(
-                        device, RestrictedSwitches.amongWithdrawalsAndTrips(state, isRestricted), 1)
+                        device, RestrictedSwitches.amongWithdrawalsAndTrips(state, device, isRestricted), 1)
                 .intStream()
                 .findFirst();
         return end.isEmpty()
@@ -115,6 +115,12 @@ public final class OrderRules {
                 ? null
                 : "The %s %s, and nobody has released it."
                         .formatted(state.getModel().describePoint(device), describeTrip(opening));
+    }
+
+    /** Returns whether {@link #findRestriction} has a text, without writing it. */
+    public static boolean hasRestriction(OrderContext state, int device) {
+        OpenSwitch opening = state.findOpenSwitch(device);
+        return state.findWithdrawal(device) != null || (opening != null && opening.isUnreleasedTrip());
     }
 
     /** Returns a predicate for a sentence about the breaker of {@code trip}. */

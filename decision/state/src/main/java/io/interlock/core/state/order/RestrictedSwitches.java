@@ -1,6 +1,8 @@
 package io.interlock.core.state.order;
 
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -16,13 +18,23 @@ public record RestrictedSwitches(IntPredicate isRestricted, Supplier<IntStream> 
         return new RestrictedSwitches(isRestricted, () -> streamWithdrawnSwitches(state));
     }
 
-    /** {@code isRestricted} may hold only for a switch with a withdrawn release or an unreleased trip. */
-    public static RestrictedSwitches amongWithdrawalsAndTrips(OrderContext state, IntPredicate isRestricted) {
+    /** {@code isRestricted} may hold only for a switch with a withdrawn release or an unreleased trip. The trips near {@code device} come first. */
+    public static RestrictedSwitches amongWithdrawalsAndTrips(
+            OrderContext state, int device, IntPredicate isRestricted) {
         return new RestrictedSwitches(
                 isRestricted,
                 () -> IntStream.concat(
-                        streamWithdrawnSwitches(state),
-                        state.listTrippedSwitches().intStream()));
+                        streamWithdrawnSwitches(state), streamOutward(state.listTrippedSwitches(), device)));
+    }
+
+    /** Returns the ascending {@code switches}, alternately from above and below {@code device}. They are numbered by station. */
+    private static IntStream streamOutward(IntList switches, int device) {
+        int index = Collections.binarySearch(switches, device);
+        int start = index < 0 ? ~index : index;
+        return IntStream.range(0, 2 * Math.max(start, switches.size() - start))
+                .map(step -> step % 2 == 0 ? start + step / 2 : start - 1 - step / 2)
+                .filter(position -> position >= 0 && position < switches.size())
+                .map(switches::getInt);
     }
 
     private static IntStream streamWithdrawnSwitches(OrderContext state) {
