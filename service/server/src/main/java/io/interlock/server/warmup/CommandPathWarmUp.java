@@ -42,6 +42,7 @@ final class CommandPathWarmUp {
     private static final int ROUNDS_PER_TERM = 2;
     private static final int ROUNDS_PER_HTTP1_ROUND = 5;
     private static final int COMMANDS_PER_RETRY = 5;
+    private static final int COMMANDS_PER_IMMEDIATE_DISPATCH = 4;
     private static final int PERMITS_PER_CANCELLATION = 4;
     private static final int MIN_ROUND_COUNT = 2;
     private static final int MAX_ROUND_COUNT = 100;
@@ -123,7 +124,7 @@ final class CommandPathWarmUp {
                 random.nextBoolean() ? Action.OPEN : Action.CLOSE,
                 false,
                 null,
-                false);
+                random.nextInt(COMMANDS_PER_IMMEDIATE_DISPATCH) == 0);
         boolean isCancelled = random.nextInt(PERMITS_PER_CANCELLATION) == 0;
         CompletableFuture<Decision> decision = client.submitCommand(command).thenApply(this::countDecision);
         if (random.nextInt(COMMANDS_PER_RETRY) == 0) {

@@ -64,6 +64,8 @@ final class DecisionWarmUp {
     private static final int COMMANDS_PER_FIELD_EVENT = 10;
     private static final int COMMANDS_PER_SENSOR_UPDATE = 100;
     private static final int COMMANDS_PER_SYNCHRONIZATION = 4;
+    private static final int COMMANDS_PER_IMMEDIATE_DISPATCH = 4;
+    private static final int MAX_PENDING_COMMAND_COUNT = 4;
     private static final int PERMITS_PER_CANCELLATION = 4;
 
     private static final int ENTRIES_PER_VERIFICATION = 8;
@@ -80,7 +82,7 @@ final class DecisionWarmUp {
     private final WarmUpField field;
     private final int[] devices;
     private final PendingCommands pendingCommands;
-    private long lastSequence;
+    private final Queue<Long> pendingSequences = new ArrayDeque<>();
 
     DecisionWarmUp(EncodedModel encodedModel, ModelCache models) {
         leader = new InterlockState(models);
@@ -113,10 +115,13 @@ final class DecisionWarmUp {
     void runCommand() {
         int device = drawDevice();
         Action action = field.getValue(device) == PointValue.OPEN ? Action.CLOSE : Action.OPEN;
+        boolean dispatch = drawOneIn(COMMANDS_PER_IMMEDIATE_DISPATCH);
         Request command = new Request.Command(
-                USER, model.getPoints().getId(device), action, drawOneIn(COMMANDS_PER_SYNCHRONIZATION), null, false);
+                USER, model.getPoints().getId(device), action, drawOneIn(COMMANDS_PER_SYNCHRONIZATION), null, dispatch);
         if (decideRequest(command) instanceof Decision decision && decision.permit() != null) {
-            if (random.nextBoolean()) {
+            if (dispatch) {
+                startMovement(decision.permit());
+            } else if (random.nextBoolean()) {
                 issuedPermits.add(decision.permit());
             } else {
                 usePermit(decision.permit().id());
@@ -145,9 +150,13 @@ final class DecisionWarmUp {
                 ? new Request.CancelPermit(USER, permitId)
                 : new Request.Dispatch(USER, permitId);
         if (decideRequest(request) instanceof Decision decision && decision.permit() != null) {
-            dispatchedPermits.add(decision.permit());
-            field.startMovement(decision.permit());
+            startMovement(decision.permit());
         }
+    }
+
+    private void startMovement(Permit permit) {
+        dispatchedPermits.add(permit);
+        field.startMovement(permit);
     }
 
     /** Trips {@code device} if it is a breaker, tries to put a hold beside it, and changes the link of its station. */
@@ -185,13 +194,16 @@ final class DecisionWarmUp {
         }
     }
 
-    /** The previous command stays pending, as it would in a concurrent check. */
+    /** Some previous commands stay pending, as they would in a burst. */
     private Receipt checkRequest(Submission submission) {
         if (RequestedCommand.findCommand(follower, submission.request()) != null
                 && ConcurrentChecker.checkRequest(follower, submission, 0, pendingCommands)
                         instanceof CheckedRequest checked) {
-            pendingCommands.removeCommand(lastSequence);
-            lastSequence = checked.getCheck().sequence();
+            pendingSequences.add(checked.getCheck().sequence());
+            int pendingCount = random.nextInt(MAX_PENDING_COMMAND_COUNT + 1);
+            while (pendingSequences.size() > pendingCount) {
+                pendingCommands.removeCommand(pendingSequences.remove());
+            }
             Receipt receipt = decider.decideCheckedRequest(checked);
             if (receipt != null) {
                 return receipt;
