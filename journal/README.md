@@ -48,6 +48,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Failures during a change of members](membership-changes.md)
 - [Demoting absent voters](voter-demotion.md)
 - [The log-only voter](log-only-voter.md)
+- [Reads without a quorum](last-known-state.md)
 - [A leader that is slow but never silent](slow-leader.md)
 - [Model import](model-import.md)
 - [Mutation testing of the kernel](mutation.md)

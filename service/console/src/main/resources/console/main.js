@@ -6,6 +6,7 @@ import { clearElementNames } from "./element-names.js";
 import { trackFocus } from "./focus.js";
 import { createHeader } from "./header.js";
 import { createNoticeList } from "./notices.js";
+import { createPageLink } from "./page-parts.js";
 import { PAGES } from "./pages.js";
 import { diagnoseOutage, STATUS_POLL_INTERVAL_MS } from "./replica-status.js";
 import { loadRuleModes } from "./rule-modes.js";
@@ -71,7 +72,8 @@ function showConsole(user) {
   const banner = createElement(
     "div",
     { class: "stale-banner", role: "alert" },
-    "No current data. Colors and positions are unknown.",
+    "No current data. Colors and positions are unknown. ",
+    createPageLink("Last known tags and permits", "last-known"),
     outageCause,
   );
   const notices = createNoticeList(user);

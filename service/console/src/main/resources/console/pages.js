@@ -10,6 +10,7 @@ import { createCommissioningPage } from "./commissioning-page.js";
 import { createHealthPage } from "./health-page.js";
 import { createHistoryPage } from "./history-page.js";
 import { createJournalPage } from "./journal-page.js";
+import { createLastKnownPage } from "./last-known-page.js";
 import { createOrdersPage } from "./orders-page.js";
 import { createOverridesPage } from "./overrides-page.js";
 import { createOverviewPage } from "./overview-page.js";
@@ -33,6 +34,7 @@ export const PAGES = new Map([
   ["journal", { title: "Journal", create: createJournalPage }],
   ["replay", { title: "Replay", create: createReplayPage }],
   ["health", { title: "Health", create: createHealthPage, isInMenu: true }],
+  ["last-known", { title: "Last known state", create: createLastKnownPage, isInMenu: true }],
   ["commissioning", { title: "Commissioning", create: createCommissioningPage, isInMenu: true }],
   ["pilot", { title: "Shadow pilot", create: createPilotPage, isInMenu: true }],
   ["administration", { title: "Administration", create: createAdministrationPage, isInMenu: true }],

@@ -8,19 +8,27 @@ export const STATUS_POLL_INTERVAL_MS = 1000;
 
 const replicaIdsByUrl = new Map();
 
-async function queryReplica(url) {
-  try {
-    const response = await sendRequest(`${url}/v1/status`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
-    const status = { url, id: replicaIdsByUrl.get(url), role: "UNKNOWN", ...(await response.json()) };
-    replicaIdsByUrl.set(url, status.id);
-    return status;
-  } catch {
-    return { url, id: replicaIdsByUrl.get(url), role: "UNREACHABLE", detail: "no response" };
+/** Returns the reply of each replica with its `url`, or `isUnreachable`. */
+export function queryEachReplica(path, timeoutMs) {
+  async function queryReplica(url) {
+    try {
+      const response = await sendRequest(url + path, { signal: AbortSignal.timeout(timeoutMs) });
+      return { url, ...(await response.json()) };
+    } catch {
+      return { url, isUnreachable: true };
+    }
   }
+  return Promise.all(getBaseUrls().map(queryReplica));
 }
 
-export function queryReplicas() {
-  return Promise.all(getBaseUrls().map(queryReplica));
+export async function queryReplicas() {
+  const replies = await queryEachReplica("/v1/status", STATUS_TIMEOUT_MS);
+  return replies.map((reply) => {
+    const defaults = reply.isUnreachable ? { role: "UNREACHABLE", detail: "no response" } : { role: "UNKNOWN" };
+    const status = { id: replicaIdsByUrl.get(reply.url), ...defaults, ...reply };
+    replicaIdsByUrl.set(reply.url, status.id);
+    return status;
+  });
 }
 
 /** Returns why there is no current data. */

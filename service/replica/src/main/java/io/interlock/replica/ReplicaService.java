@@ -32,7 +32,9 @@ public interface ReplicaService {
         /** Includes every entry that was committed before the call. Costs one round trip to a majority. */
         LINEARIZABLE,
         /** Local, and at most a second old. Fails at once without {@link ReplicaStatus#hasQuorum}. */
-        RECENT
+        RECENT,
+        /** Local, of any age. It is only for display, together with {@link ReplicaStatus#stateAgeMs}. */
+        LAST_KNOWN
     }
 
     /** Returns the enabled user who owns {@code token}. For a known token, the future is already complete. */
@@ -64,6 +66,9 @@ public interface ReplicaService {
      * the argument and its indexes, so {@code query} must not retain it. Linearizable.
      */
     <T> CompletableFuture<T> queryVersion(String user, QueryClass queryClass, Function<InterlockState, T> query);
+
+    /** As {@link #queryVersion} for an interactive query, but {@link Consistency#LAST_KNOWN}. */
+    <T> CompletableFuture<T> queryLastKnownVersion(String user, Function<InterlockState, T> query);
 
     /** Runs {@code query} on a worker thread, once the archive has every entry committed before the call. */
     <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query);

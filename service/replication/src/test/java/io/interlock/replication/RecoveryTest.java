@@ -264,4 +264,24 @@ class RecoveryTest {
                     case CORRUPT -> corruptImage;
                 });
     }
+
+    @Test
+    void appliesItsCommittedEntriesWithoutAQuorum() {
+        SimulatedLogCluster idle = new SimulatedLogCluster(1, 3).startAll();
+        idle.runForMs(300);
+        idle.loadBatchSize = 0;
+        idle.runForMs(600);
+        SimulatedLogMember leader = idle.getLeader();
+        idle.isolateReplica(leader.id);
+        leader.appendEntry(40);
+        idle.runForMs(600);
+        int committedCount = idle.history.getEntryCount();
+        idle.crashAll();
+
+        SimulatedLogMember restarted = idle.startReplica(leader.id);
+        idle.runForMs(1_000);
+
+        assertThat(restarted.entryCount).isEqualTo(committedCount).isPositive();
+        assertThat(restarted.isReady()).isFalse();
+    }
 }

@@ -8,6 +8,7 @@ import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.InboxItem;
+import io.interlock.core.api.LastKnownState;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
@@ -215,6 +216,16 @@ public final class Session {
 
     public CompletableFuture<Tag> removeTag(String tagId) {
         return caller.sendAction(HttpMethod.DELETE, "/v1/tags/" + encodeSegment(tagId), Tag.class);
+    }
+
+    /**
+     * Returns the last committed tags and permits of one replica, even if it has no quorum. They may be outdated. A {@code
+     * station} other than null selects its own, and adds the last values of its switches.
+     */
+    public CompletableFuture<LastKnownState> getLastKnownState(@Nullable String station) {
+        return caller.getResource(
+                "/v1/last-known-state" + encodeQuery(station == null ? Map.of() : Map.of("station", station)),
+                LastKnownState.class);
     }
 
     public CompletableFuture<List<Tag>> listTags() {

@@ -186,6 +186,11 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
+    public <T> CompletableFuture<T> queryLastKnownVersion(String user, Function<InterlockState, T> query) {
+        return queries.queryLastKnownVersion(user, query);
+    }
+
+    @Override
     public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
         return queries.queryArchive(user, query);
     }

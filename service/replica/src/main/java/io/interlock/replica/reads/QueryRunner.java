@@ -82,6 +82,11 @@ public final class QueryRunner {
         return scheduleQuery(user, queryClass, version -> contexts.runOn(version, query));
     }
 
+    public <T> CompletableFuture<T> queryLastKnownVersion(String user, Function<InterlockState, T> query) {
+        return scheduleQuery(
+                user, QueryClass.INTERACTIVE, Consistency.LAST_KNOWN, version -> contexts.runOn(version, query));
+    }
+
     public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
         return queryStore(user, QueryClass.ARCHIVE, context.environment().archive(), query);
     }
@@ -111,11 +116,16 @@ public final class QueryRunner {
     /** {@code query} runs on a worker, and gets a version with every entry that was committed before this call. */
     private <T> CompletableFuture<T> scheduleQuery(
             String user, QueryClass queryClass, Function<StateVersion, T> query) {
+        return scheduleQuery(user, queryClass, Consistency.LINEARIZABLE, query);
+    }
+
+    private <T> CompletableFuture<T> scheduleQuery(
+            String user, QueryClass queryClass, Consistency consistency, Function<StateVersion, T> query) {
         WorkerGroup group = workerGroups.computeIfAbsent(
                 queryClass,
                 key -> new WorkerGroup(new AdmissionLimiter(key.getMaxPendingPerUser()), new QueryScheduler(key)));
         Function<StateVersion, T> timedQuery = addDeadline(query, queryClass.getQueueTimeoutMs());
-        return admitRead(group.limiter(), user, Consistency.LINEARIZABLE, result -> {
+        return admitRead(group.limiter(), user, consistency, result -> {
             group.scheduler()
                     .submitQuery(
                             user,
@@ -144,7 +154,7 @@ public final class QueryRunner {
     /** Starts {@code read} on the thread of the committed state, once that state satisfies {@code consistency}. */
     private <T> CompletableFuture<T> admitRead(
             AdmissionLimiter limiter, String user, Consistency consistency, Consumer<CompletableFuture<T>> read) {
-        if (!statusTracker.hasRecentState()) {
+        if (consistency != Consistency.LAST_KNOWN && !statusTracker.hasRecentState()) {
             return CompletableFuture.failedFuture(ServiceException.createNoQuorum());
         }
         if (!limiter.tryAcquire(user, false)) {
@@ -158,7 +168,7 @@ public final class QueryRunner {
         switch (consistency) {
             case LINEARIZABLE ->
                 context.getLoop().execute(() -> context.readBarrier().runAfterBarrier(result, start));
-            case RECENT -> start.run();
+            case RECENT, LAST_KNOWN -> start.run();
         }
         return result;
     }

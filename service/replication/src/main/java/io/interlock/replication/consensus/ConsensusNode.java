@@ -82,6 +82,7 @@ final class ConsensusNode implements PeerListener {
     private final BooleanSupplier isWarmingUp;
     private final SnapshotTransfers snapshots;
     private final @Nullable LogRetention retention;
+    private final CommitHints commitHints;
     private final ApplicationDriver application;
     private final StatusReporter statusReporter;
 
@@ -151,6 +152,7 @@ final class ConsensusNode implements PeerListener {
                         this::submitEvent,
                         background)
                 : null;
+        commitHints = new CommitHints(raft, durableLog, storage.commitHint(), background);
         snapshots = new SnapshotTransfers(
                 storage.snapshotStore(),
                 storage.logWriter(),
@@ -172,8 +174,10 @@ final class ConsensusNode implements PeerListener {
         status = statusReporter.createStatus(null);
     }
 
-    void start(Snapshot snapshot) {
+    void start(Snapshot snapshot, long commitIndex) {
         application.deliverSnapshot(snapshot);
+        commitHints.restoreCommitIndex(commitIndex);
+        deliverCommittedEntries();
         network.start();
         tickers = List.of(
                 loop.schedulePeriodically(tickPeriodNs, () -> handleEvent(this::onTick)),
@@ -392,6 +396,7 @@ final class ConsensusNode implements PeerListener {
         durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);
         backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);
         absences.onTick();
+        commitHints.onTick();
         elections.onTick();
         readIndexes.onTick();
         storeWaitingSnapshot();

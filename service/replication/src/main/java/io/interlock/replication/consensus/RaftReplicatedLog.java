@@ -7,8 +7,10 @@ import io.interlock.replication.ReplicationException;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
+import io.interlock.replication.storage.CommitHintFile;
 import io.interlock.replication.storage.OpenStorage;
 import io.interlock.replication.storage.RetainedEntryStore;
 import io.interlock.replication.storage.SnapshotStore;
@@ -156,9 +158,16 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             if (!settings.isLogOnly()) {
                 ReplicatedLogs.requireState(files, stored);
             }
+            CommitHintFile commitHint = new CommitHintFile(files);
+            LogPosition committed =
+                    commitHint.loadPosition(stored.getHardState().incarnation());
             OpenStorage opened = new OpenStorage(
-                    lock, stored.openWriter(files), new SnapshotStore(files), new RetainedEntryStore(files));
-            loop.execute(() -> startNode(stored, opened, newListener));
+                    lock,
+                    stored.openWriter(files),
+                    new SnapshotStore(files),
+                    new RetainedEntryStore(files),
+                    commitHint);
+            loop.execute(() -> startNode(stored, committed, opened, newListener));
         } catch (IOException | RuntimeException failure) {
             lock.close();
             throw failure;
@@ -170,7 +179,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         storageReleased.complete(null);
     }
 
-    private void startNode(StoredState stored, OpenStorage opened, LogListener newListener) {
+    private void startNode(StoredState stored, LogPosition committed, OpenStorage opened, LogListener newListener) {
         storage = opened;
         isOpeningStorage = false;
         if (failures.isStopped()) {
@@ -187,7 +196,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     () -> isLeaderTimeoutExtended,
                     () -> demotionDelayNs);
             node = newNode;
-            newNode.start(stored.getSnapshot());
+            newNode.start(stored.getSnapshot(), stored.getRange().contains(committed) ? committed.index() : 0);
         });
     }
 

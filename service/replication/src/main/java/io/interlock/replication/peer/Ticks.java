@@ -88,6 +88,9 @@ public final class Ticks {
     /** How long a log-only leader waits for a successor that is fit and not suspect, before it accepts any with the whole log. */
     public static final int PREFERRED_SUCCESSOR_TIMEOUT = 10;
 
+    /** How far the state of a restarted replica can lag behind its last one, until it has a quorum. */
+    public static final int COMMIT_HINT_INTERVAL = 100;
+
     /** How long a write of the log may take before the replica stops. */
     public static final int SYNC_TIMEOUT = 12_000;
 

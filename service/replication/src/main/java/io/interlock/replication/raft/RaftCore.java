@@ -123,7 +123,7 @@ public final class RaftCore {
     }
 
     /**
-     * Returns the addresses of the registered replicas. The commit index is not stored, so after a restart the committed
+     * Returns the addresses of the registered replicas. The stored commit index is only a hint, so after a restart the committed
      * addresses can be as old as the snapshot. The changes in the stored log therefore apply before they are committed again.
      */
     public Map<String, String> getRegisteredAddresses() {

@@ -5,7 +5,11 @@ import java.io.IOException;
 
 /** The locked storage of a running replica. */
 public record OpenStorage(
-        Closeable lock, LogWriter logWriter, SnapshotStore snapshotStore, RetainedEntryStore retainedEntries)
+        Closeable lock,
+        LogWriter logWriter,
+        SnapshotStore snapshotStore,
+        RetainedEntryStore retainedEntries,
+        CommitHintFile commitHint)
         implements Closeable {
     /** Waits for the writes in progress, then releases the lock. */
     @Override
@@ -14,6 +18,7 @@ public record OpenStorage(
                 logWriter) {
             snapshotStore.close();
             retainedEntries.close();
+            commitHint.close();
         }
     }
 }

@@ -46,6 +46,12 @@ abstract class ConnectionCases extends AbstractConsoleCases {
             browser.waitForText("tbody:has([data-value=UNREACHABLE])", "quorum");
             assertThat(browser.countElements("[data-value=READY]")).isZero();
             browser.saveScreenshot("health-no-quorum");
+            browser.clickElement(".stale-banner a");
+            browser.waitForText(".last-known-summary", "on r1, up to");
+            browser.openPage("last-known?station=S1");
+            browser.waitForText("tbody:has(td)", "was closed");
+            browser.saveScreenshot("last-known");
+            browser.clickElement("header .status");
         } finally {
             List.of("r2", "r3").forEach(id -> cluster.sendSignal(id, "CONT"));
         }

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.LastKnownState;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.protocol.codec.FileAccess;
@@ -73,6 +76,49 @@ class DurabilityPromisesTest {
 
             assertThat(waitUntil(request, response -> response.status() != 503).getText("/outcome"))
                     .isEqualTo("PERMITTED");
+        }
+    }
+
+    @Test
+    void showsTheLastCommittedStateWithoutQuorumAndAfterARestart() {
+        try (TestCluster cluster = startCluster(3)) {
+            Session operator = cluster.openSession("operator1", "r1");
+            Cli.runSuccessfully(
+                    "tags", "add", "DO_NOT_OPERATE", "--device", "F.spare2", "--note", "crew", "--cluster", directory);
+            String permitId = obtainPermit(operator, "F.spare1", CLOSE);
+            long version = operator.getStatus().join().networkVersion();
+            // The commit index is stored every ten leader timeouts, which are 5 s on a small machine.
+            long logTimeMs = operator.getStatus().join().logTimeMs();
+            waitUntil(() -> operator.getStatus().join(), status -> status.logTimeMs() > logTimeMs + 6_000);
+            List.of("r2", "r3").forEach(id -> cluster.getProcess(id).kill());
+
+            LastKnownState state =
+                    waitUntil(() -> operator.getLastKnownState("F").join(), reply -> !reply.hasQuorum());
+
+            assertThat(state.networkVersion()).isGreaterThanOrEqualTo(version);
+            assertThat(state.ageMs()).isGreaterThan(1_000);
+            assertThat(state.permits()).map(Permit::id).containsExactly(permitId);
+            assertThat(state.switches())
+                    .isNotEmpty()
+                    .allMatch(position -> position.reading() == Reading.STALE
+                            && position.lastKnown().ageMs() >= state.ageMs());
+            assertThat(operator.getLastKnownState("T").join().tags()).isEmpty();
+            for (String path : List.of("/v1/tags", "/v1/permits", "/v1/stations/F/coloring")) {
+                assertThat(RawHttp.sendRequest(
+                                        "GET",
+                                        cluster.getUrl("r1") + path,
+                                        cluster.getClusterFile().getToken("operator1"),
+                                        "")
+                                .status())
+                        .isEqualTo(503);
+            }
+
+            cluster.getProcess("r1").restart();
+            waitUntil(() -> operator.getLastKnownState(null).join(), reply -> reply.networkVersion() >= version);
+
+            assertThat(Cli.runSuccessfully("last-known", "F", "--cluster", directory, "--timeout-ms", 3_000))
+                    .contains("on r1, of unknown age", "crew", permitId)
+                    .containsPattern("F.feeder1 +unknown +CLOSED, of unknown age");
         }
     }
 

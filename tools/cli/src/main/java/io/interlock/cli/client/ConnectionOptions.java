@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
 /** The options that select a cluster and a user. A token is never an argument, because other users can read those. */
 final class ConnectionOptions {
     private static final String TOKEN_VARIABLE = "INTERLOCK_TOKEN";
+    private static final long MAX_REPLICA_TIMEOUT_MS = 3000;
     private static final int MAX_TOKEN_BYTES = 16 << 10;
 
     /** A new JVM needs longer than the default delay to open its first connection. */
@@ -67,6 +68,11 @@ final class ConnectionOptions {
 
     ClientSettings getSettings() {
         return locateCluster().withTimeoutMs(timeoutMs).withRetryDelayMs(RETRY_DELAY_MS);
+    }
+
+    /** Returns the settings for asking only the replica at {@code url}, which may be down. */
+    ClientSettings getReplicaSettings(String url) {
+        return getSettings().withUrls(List.of(url)).withTimeoutMs(Math.min(timeoutMs, MAX_REPLICA_TIMEOUT_MS));
     }
 
     private ClientSettings locateCluster() {

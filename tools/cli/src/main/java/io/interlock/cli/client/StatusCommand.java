@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
-import io.interlock.client.ClientSettings;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.ServiceStatus;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import picocli.CommandLine.Command;
 @AutoService(Subcommand.class)
 @Command(name = "status", description = "Show the status of each replica. Exits with 1 unless all are ready.")
 public final class StatusCommand extends ClientCommand {
-    private static final long MAX_TIMEOUT_MS = 3000;
 
     /** Has a {@code status}, an {@code error}, or the {@code logOnlyVoter} that listens at {@code url} as a replica sees it. */
     private record ReplicaReport(
@@ -106,9 +104,7 @@ public final class StatusCommand extends ClientCommand {
     }
 
     private ReplicaReport queryReplica(String url) {
-        ClientSettings all = connection.getSettings();
-        ClientSettings single = all.withUrls(List.of(url)).withTimeoutMs(Math.min(all.timeoutMs(), MAX_TIMEOUT_MS));
-        try (InterlockClient client = InterlockClient.connect(single)) {
+        try (InterlockClient client = InterlockClient.connect(connection.getReplicaSettings(url))) {
             return new ReplicaReport(
                     url, client.openSession(connection.getToken()).getStatus().join(), null, null);
         } catch (CompletionException e) {

@@ -8,8 +8,10 @@ import io.interlock.console.diagram.StationLayout;
 import io.interlock.console.network.NetworkDiagram;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
+import io.interlock.console.view.LastKnownView;
 import io.interlock.console.view.ModelSearch;
 import io.interlock.console.view.StationView;
+import io.interlock.core.api.LastKnownState;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.http.ElementIds;
@@ -18,6 +20,7 @@ import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
 import io.interlock.replica.QueryClass;
+import io.interlock.replica.ReplicaStatus;
 import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
@@ -64,6 +67,14 @@ final class GridRoutes {
                         .replyWithList(
                                 StationLink.class,
                                 exchange -> context.readState(exchange, InterlockState::getStationLinks)),
+                Route.define(
+                                GET,
+                                "/v1/last-known-state",
+                                "Get this replica's last committed tags and permits, even without a quorum")
+                        .addQueryParameter(
+                                "station",
+                                "An id or name. Selects the tags and permits of that station, and adds its switches.")
+                        .replyWith(LastKnownState.class, this::readLastKnownState),
                 Route.define(GET, "/v1/search", "Find stations and equipment by name or id")
                         .addQueryParameter(
                                 "text", "Words that must all occur in the name, the id or the station's name.")
@@ -84,6 +95,35 @@ final class GridRoutes {
 
     private CompletableFuture<Content> readView(Exchange exchange, Function<GridView, ?> query) {
         return context.readState(exchange, state -> query.apply(new GridView(state)));
+    }
+
+    private CompletableFuture<Content> readLastKnownState(Exchange exchange) {
+        String name = exchange.findParameter("station");
+        return context.service().queryLastKnownVersion(exchange.getUser().name(), state -> {
+            ReplicaStatus status = context.service().getStatus();
+            Long statusAgeMs = status.stateAgeMs();
+            // The status can describe a later version.
+            Long ageMs =
+                    statusAgeMs == null ? null : statusAgeMs + Math.max(0, status.logTimeMs() - state.getLogTimeMs());
+            String station = name == null
+                    ? null
+                    : ElementResolver.requireElement(state.getModel(), Set.of(SearchHit.Kind.STATION), name)
+                            .id();
+            return Content.encodeJson(new LastKnownState(
+                    status.id(),
+                    state.getIncarnation(),
+                    state.getVersion(),
+                    ageMs,
+                    status.hasQuorum(),
+                    state.getTags().stream()
+                            .filter(tag -> station == null || tag.stations().contains(station))
+                            .toList(),
+                    state.getOutstandingPermits().stream()
+                            .filter(permit ->
+                                    station == null || permit.station().equals(station))
+                            .toList(),
+                    station == null ? List.of() : LastKnownView.listSwitches(state, station, ageMs)));
+        });
     }
 
     private CompletableFuture<Content> drawNetwork(Exchange exchange) {
