@@ -11,11 +11,16 @@ replication-112: a leader that was registered by host name admitted an empty rep
 empty disk there. A changed registration, or a session at the registered address, clears the entry. In other cases the status and the log
 ask for `cluster add`. A first version recorded the address when the connection opened, and failed the script: a replica that starts empty knows no members then.
 
-**Cost.** The entry is in memory, and never counts toward a recovery quorum. So part of replication-111 stays open until the moved addresses
-are registered: a leader that has not seen the member needs `cluster add`, and a recovery needs the empty replica to name the registered address.
+**Second fix.** That entry was in memory, and never counted toward a recovery quorum. A member that named its registered address also cleared it, so behind address translation, as in the fault check,
+no empty disk was admitted at all. `MemberLocations` now records the addresses of successful dials whenever the registered one is not among them, and the file `hints` keeps them through a restart.
+A location ends with another registration or disk. It lowers the recovery quorum only if it is that of the process whose boot nonce is the member's last in the log, so the argument of
+[replication-143](replication-142-restart-forgets-registered-address.md) applies.
+
+**Cost.** A replica that never reached the member still needs `cluster add`. One that did not reach its last process does not count the empty disk for a recovery.
 
 **Test.** In `DegradedReplicaTest`: `admitsANewDiskInAMovedClusterIfTheLeaderIsAtItsRegisteredAddress`,
 `ignoresAnEmptyReplacedHostIfTheLeaderIsRegisteredByAnotherName` and `requiresRegistrationOfANewDiskIfTheLeaderNeverSawTheMovedMember`.
-All three failed without the fix. `recoversWithANewDiskAtAnUnregisteredAddressOfAMovedCluster` is the expected failure.
+All three failed without the fix. `recoversWithANewDiskAtAnUnregisteredAddressOfAMovedCluster` was the expected failure. It now waits 200 ms for the probes before the power cut, and requires a clean member instead of a leader.
+`admitsANewDiskBehindAddressTranslation` and `formsNoRecoveryQuorumBecauseOfAHostThatItsMemberHasLeft` cover the second fix.
 
 **Rerun.** Both scripts held on a real cluster, in one run each. The controls and replication-112 ran on the first version.

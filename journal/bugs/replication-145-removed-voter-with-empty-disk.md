@@ -1,4 +1,4 @@
-# replication-145: A removed replica that still votes loses its disk, and the others cannot recover (partly open)
+# replication-145: A removed replica that still votes loses its disk, and the others cannot recover 
 
 **Found by** `RandomFaultsTest` with 3,000 more seeds of each kind: seed 201367 with changes of members.
 
@@ -12,8 +12,8 @@ address would bring back [replication-110](replication-110-restore-lets-old-host
 
 **Test.** `DegradedReplicaTest.recoversWhileARemovedReplicaStillVotes`. After the [faster takeover](../leader-takeover.md) had changed the timing, seed 19 showed it too.
 
-**Still open.** An empty disk counts only at an address that was dialed, and a replica that kept running no longer dials a removed one. If the other survivor has restarted,
-nobody is elected. A model found it with seed 8200041. `DegradedReplicaTest.recoversBesideARunningLeaderWhileARemovedReplicaStillVotes` is expected to fail.
+**Second fix.** An empty disk counts only at an address that was dialed, and a replica that kept running no longer dialed a removed one. If the other survivor had restarted,
+nobody was elected. A replica now probes that address when another disk with the id connects. A model found it with seed 8200041. `DegradedReplicaTest.recoversBesideARunningLeaderWhileARemovedReplicaStillVotes` was the expected failure.
 
 **Other seeds.** In 200040, 200664, 200721, 200848, 201024 and 201874, one change of members stayed pending for the 2 s in which the test adds
 the removed replicas again, so its other requests were refused. All six passed in a copy of the test that retries for longer. The delay of

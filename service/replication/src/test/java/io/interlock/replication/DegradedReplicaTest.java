@@ -2,13 +2,13 @@ package io.interlock.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.replication.storage.SimulatedStorage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,7 +63,7 @@ class DegradedReplicaTest {
         assertThat(cluster.findLeader()).isPresent();
     }
 
-    /** The leader keeps running, so unlike a restarted replica it no longer dials the removed address. */
+    /** The leader keeps running, so unlike a restarted replica it no longer has the removed address among the registered ones. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recoversBesideARunningLeaderWhileARemovedReplicaStillVotes(boolean isDiskEmpty) {
@@ -81,12 +81,7 @@ class DegradedReplicaTest {
         List.of("r2", "r3").forEach(cluster::startReplica);
         cluster.runForMs(10_000);
 
-        Runnable assertion = () -> assertThat(cluster.findLeader()).isPresent();
-        if (isDiskEmpty) {
-            KnownBugs.expectFailure("replication-145", assertion);
-        } else {
-            assertion.run();
-        }
+        assertThat(cluster.findLeader()).isPresent();
     }
 
     @Test
@@ -463,13 +458,61 @@ class DegradedReplicaTest {
     @Test
     void recoversWithANewDiskAtAnUnregisteredAddressOfAMovedCluster() {
         moveAllHosts();
+        // A replica that was only dialed needs one probe to find the address of its peer.
+        cluster.runForMs(200);
         cluster.crashAll();
         cluster.getDisk("r3").replaceFiles(Map.of());
         cluster.seedAddresses.forEach(cluster::startReplica);
-        cluster.runForMs(10_000);
 
-        KnownBugs.expectFailure(
-                "replication-111", () -> assertThat(cluster.findLeader()).isPresent());
+        cluster.waitUntil(cluster.replicas.get("r3")::isClean);
+    }
+
+    /** Each replica names its registered address, but the others reach it only at the one in their own configurations. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void admitsANewDiskBehindAddressTranslation(boolean hasPowerCut) {
+        cluster.crashAll();
+        cluster.seedAddresses.replaceAll((id, address) -> id + ":7001");
+        Consumer<String> starter = id -> {
+            Map<String, String> seeds = new TreeMap<>(cluster.seedAddresses);
+            seeds.put(id, SimulatedLogCluster.formatAddress(id));
+            cluster.replicas.put(
+                    id,
+                    new SimulatedLogMember(
+                            cluster, ReplicationSettings.of(id, id + ":7001", seeds), cluster.getDisk(id)));
+        };
+        cluster.seedAddresses.keySet().forEach(starter);
+        cluster.runForMs(1_000);
+        List<String> restartedIds = hasPowerCut ? List.of("r1", "r2", "r3") : List.of("r3");
+        restartedIds.forEach(cluster::crashReplica);
+        cluster.getDisk("r3").replaceFiles(Map.of());
+
+        restartedIds.forEach(starter);
+
+        cluster.waitUntil(cluster.replicas.get("r3")::isClean);
+    }
+
+    /** r3 moves twice with the same {@code peers} entry, and only it has the last commits. r1 remembers the first move. */
+    @Test
+    void formsNoRecoveryQuorumBecauseOfAHostThatItsMemberHasLeft() {
+        moveAllHosts();
+        cluster.runForMs(500);
+        Map<String, byte[]> oldImage = cluster.getDisk("r1").copyFiles();
+        cluster.crashReplica("r3");
+        SimulatedLogMember moved = startHost("r3:7002", "r3:7001", cluster.getDisk("r3"));
+        cluster.waitUntil(moved::isClean);
+        cluster.crashReplica("r2");
+        cluster.runForMs(1_000);
+        cluster.crashAll();
+        moved.process.kill();
+        cluster.loadBatchSize = 0;
+        cluster.getDisk("r1").replaceFiles(oldImage);
+
+        startHost("r3:7001", "r3:7001", new SimulatedStorage(1));
+        List.of("r1", "r2").forEach(id -> cluster.startReplica(id, id + ":7001"));
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.findLeader()).isEmpty();
     }
 
     @Test

@@ -162,6 +162,20 @@ class LogOnlyVoterTest {
     }
 
     @Test
+    void refusesTheDiskOfAFullReplica() {
+        startCluster(3);
+        cluster.runForMs(2_000);
+        cluster.crashReplica("r2");
+        cluster.logOnlyIds.add("r2");
+        cluster.isExpectedFailure = message -> message.startsWith("cannot open the log");
+
+        SimulatedLogMember replica = cluster.startReplica("r2");
+
+        cluster.waitUntil(() -> replica.fatalError != null);
+        assertThat(ReplicatedLogs.peekSnapshot(cluster.getDisk("r2"))).isNotNull();
+    }
+
+    @Test
     void acknowledgesNothingWhileItsDiskIsFull() {
         startCluster(3);
         backupIds.forEach(cluster::crashReplica);

@@ -12,6 +12,8 @@ import io.interlock.replication.model.BootNonces;
 import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.Hints;
+import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
@@ -82,7 +84,7 @@ final class ConsensusNode implements PeerListener {
     private final BooleanSupplier isWarmingUp;
     private final SnapshotTransfers snapshots;
     private final @Nullable LogRetention retention;
-    private final CommitHints commitHints;
+    private final HintWriter hintWriter;
     private final ApplicationDriver application;
     private final StatusReporter statusReporter;
 
@@ -152,7 +154,7 @@ final class ConsensusNode implements PeerListener {
                         this::submitEvent,
                         background)
                 : null;
-        commitHints = new CommitHints(raft, durableLog, storage.commitHint(), background);
+        hintWriter = new HintWriter(raft, durableLog, storage.hintFile(), background);
         snapshots = new SnapshotTransfers(
                 storage.snapshotStore(),
                 storage.logWriter(),
@@ -174,10 +176,14 @@ final class ConsensusNode implements PeerListener {
         status = statusReporter.createStatus(null);
     }
 
-    void start(Snapshot snapshot, long commitIndex) {
-        application.deliverSnapshot(snapshot);
-        commitHints.restoreCommitIndex(commitIndex);
-        deliverCommittedEntries();
+    void start(StoredState stored, Hints hints) {
+        application.deliverSnapshot(stored.getSnapshot());
+        LogPosition committed = hints.committedPosition();
+        if (committed.index() > raft.getCommitIndex() && stored.getRange().contains(committed)) {
+            raft.commitEntries(committed.index());
+            deliverCommittedEntries();
+        }
+        network.getLocations().restoreLocations(hints.locations());
         network.start();
         tickers = List.of(
                 loop.schedulePeriodically(tickPeriodNs, () -> handleEvent(this::onTick)),
@@ -390,13 +396,14 @@ final class ConsensusNode implements PeerListener {
                 && application.getAppliedIndex() >= raft.getLog().getBaseIndex()) {
             quorums.confirmSelf();
         }
-        network.setAddresses(raft.getRegisteredAddresses());
+        network.setAddresses(
+                raft.getRegisteredAddresses(), raft.getLog().getCluster().removedAddresses());
         network.setMembership(raft.getMembership());
         network.onTick();
         durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);
         backgroundWrites.checkTimeout(Ticks.SYNC_TIMEOUT).ifPresent(storageFailureHandler);
         absences.onTick();
-        commitHints.onTick();
+        hintWriter.onTick(network.getLocations().listLocations());
         elections.onTick();
         readIndexes.onTick();
         storeWaitingSnapshot();

@@ -189,7 +189,8 @@ final class MembershipChanges {
      */
     private boolean isReplacedHost(Peer peer) {
         return !network.isAtRegisteredAddress(peer)
-                && (peer.getState().hasBeenVoter() || !network.isAtLastMemberAddress(peer));
+                && (peer.getState().hasBeenVoter()
+                        || network.findSharedLocation(peer).isEmpty());
     }
 
     /** A disk can fail just before a removal is accepted. The removed replica then votes until the others can commit. */

@@ -179,7 +179,11 @@ final class Quorums {
         PeerState state = peer.getState();
         // A replaced host proves nothing about the disk of its successor.
         String removedAddress = raft.getLog().getCluster().removedAddresses().get(member.replicaId());
-        if (!(network.isAtRegisteredAddress(peer) || network.isAtAddress(peer, removedAddress))
+        // A member counts on another host only once a quorum has stored the nonce of its start there.
+        boolean isOnLastHost = network.findSharedLocation(peer)
+                .filter(location -> location.bootNonce() == raft.getLastBootNonce(member.replicaId()))
+                .isPresent();
+        if (!(network.isAtRegisteredAddress(peer) || network.isAtAddress(peer, removedAddress) || isOnLastHost)
                 || hasMemberMoved(peer)) {
             return false;
         }

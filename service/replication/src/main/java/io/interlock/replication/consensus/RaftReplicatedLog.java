@@ -7,10 +7,10 @@ import io.interlock.replication.ReplicationException;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.model.HardState;
-import io.interlock.replication.model.LogPosition;
+import io.interlock.replication.model.Hints;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
-import io.interlock.replication.storage.CommitHintFile;
+import io.interlock.replication.storage.HintFile;
 import io.interlock.replication.storage.OpenStorage;
 import io.interlock.replication.storage.RetainedEntryStore;
 import io.interlock.replication.storage.SnapshotStore;
@@ -155,19 +155,16 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         Closeable lock = files.acquireLock();
         try {
             StoredState stored = StoredState.recoverFrom(files, newMember);
-            if (!settings.isLogOnly()) {
+            if (settings.isLogOnly()) {
+                ReplicatedLogs.requireNoState(files, stored);
+            } else {
                 ReplicatedLogs.requireState(files, stored);
             }
-            CommitHintFile commitHint = new CommitHintFile(files);
-            LogPosition committed =
-                    commitHint.loadPosition(stored.getHardState().incarnation());
+            HintFile hintFile = new HintFile(files);
+            Hints hints = hintFile.loadHints(stored.getHardState().incarnation());
             OpenStorage opened = new OpenStorage(
-                    lock,
-                    stored.openWriter(files),
-                    new SnapshotStore(files),
-                    new RetainedEntryStore(files),
-                    commitHint);
-            loop.execute(() -> startNode(stored, committed, opened, newListener));
+                    lock, stored.openWriter(files), new SnapshotStore(files), new RetainedEntryStore(files), hintFile);
+            loop.execute(() -> startNode(stored, hints, opened, newListener));
         } catch (IOException | RuntimeException failure) {
             lock.close();
             throw failure;
@@ -179,7 +176,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         storageReleased.complete(null);
     }
 
-    private void startNode(StoredState stored, LogPosition committed, OpenStorage opened, LogListener newListener) {
+    private void startNode(StoredState stored, Hints hints, OpenStorage opened, LogListener newListener) {
         storage = opened;
         isOpeningStorage = false;
         if (failures.isStopped()) {
@@ -196,7 +193,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     () -> isLeaderTimeoutExtended,
                     () -> demotionDelayNs);
             node = newNode;
-            newNode.start(stored.getSnapshot(), stored.getRange().contains(committed) ? committed.index() : 0);
+            newNode.start(stored, hints);
         });
     }
 

@@ -120,6 +120,16 @@ public final class ReplicatedLogs {
         return byteCount[0];
     }
 
+    /** Throws if {@code stored} has a state, on which a log-only voter may have relied when it deleted entries. */
+    static void requireNoState(Storage storage, StoredState stored) throws IOException {
+        if (stored.getSnapshot().index() > BOOTSTRAP_INDEX
+                && stored.getSnapshot().applicationState() != null) {
+            throw new IOException(
+                    storage
+                            + " holds the state of a full replica, which logOnly would discard; unset logOnly, or start with an empty data directory");
+        }
+    }
+
     /** Throws if {@code stored} is the log of a log-only voter, which lacks the state before its entries. */
     static void requireState(Storage storage, StoredState stored) throws IOException {
         if (stored.getSnapshot().index() > BOOTSTRAP_INDEX

@@ -11,10 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +48,7 @@ public final class Peer {
     /** The peer's own {@code peers} entry, which may name another host. */
     private final String configuredAddress;
 
-    private final Set<String> dialedAddresses = new HashSet<>();
+    private final Set<String> dialedAddresses = new LinkedHashSet<>();
 
     private int remainingAddressProbes = MAX_ADDRESS_PROBES;
     private long ageTicks;
@@ -102,13 +101,14 @@ public final class Peer {
         return List.copyOf(dialedAddresses);
     }
 
-    /** Returns the configured address until a dial has confirmed it, at most {@link #MAX_ADDRESS_PROBES} times. */
-    Optional<String> takeAddressToProbe() {
-        if (configuredAddress.isEmpty() || dialedAddresses.contains(configuredAddress) || remainingAddressProbes == 0) {
-            return Optional.empty();
-        }
-        remainingAddressProbes--;
-        return Optional.of(configuredAddress);
+    String getConfiguredAddress() {
+        return configuredAddress;
+    }
+
+    /** Returns true at most {@link #MAX_ADDRESS_PROBES} times in a session. */
+    boolean tryStartProbe() {
+        remainingAddressProbes = Math.max(-1, remainingAddressProbes - 1);
+        return remainingAddressProbes >= 0;
     }
 
     long getAgeTicks() {

@@ -5,6 +5,7 @@ import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.LogPosition;
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.MemberLocation;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.transport.Cancellable;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,13 +54,13 @@ public final class PeerNetwork {
     private final List<PeerConnection> connections = new ArrayList<>();
     private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
     private final Map<String, String> loggedFailures = new HashMap<>();
-    /** By replica id, the addresses of members that have moved with their disks. A registration removes the entry. */
-    private final Map<String, List<String>> unregisteredMemberAddresses = new HashMap<>();
+    private final MemberLocations locations = new MemberLocations();
 
     private final Map<String, Boolean> isLogOnlyByReplica = new HashMap<>();
     private final AtomicLong receivedChunkCount = new AtomicLong();
 
     private Map<String, String> addresses;
+    private Map<String, String> removedAddresses = Map.of();
     private Membership membership = new Membership(List.of(), List.of());
     private Cancellable acceptor = () -> {};
     private long tickCount;
@@ -92,11 +95,14 @@ public final class PeerNetwork {
         connections.forEach(connection -> connection.close("the replica is stopping"));
     }
 
-    /** Sets the replicas to dial. Until some are registered, the seed addresses are used. */
-    public void setAddresses(Map<String, String> registeredAddresses) {
-        Map<String, String> previous = addresses;
+    /** Sets the replicas to dial. Until some are registered, the seed addresses are used. {@code newRemovedAddresses} are those of removed replicas that still vote. */
+    public void setAddresses(Map<String, String> registeredAddresses, Map<String, String> newRemovedAddresses) {
         addresses = registeredAddresses.isEmpty() ? settings.seedAddresses() : registeredAddresses;
-        unregisteredMemberAddresses.keySet().removeIf(id -> !Objects.equals(previous.get(id), addresses.get(id)));
+        removedAddresses = newRemovedAddresses;
+    }
+
+    public MemberLocations getLocations() {
+        return locations;
     }
 
     /** Sets the latest configuration in this replica's log. */
@@ -131,10 +137,18 @@ public final class PeerNetwork {
                 || (address != null && peer.replacesHost());
     }
 
-    /** Returns whether {@code peer} is at the unregistered address at which a dial last reached the member with its id. */
-    public boolean isAtLastMemberAddress(Peer peer) {
-        return unregisteredMemberAddresses.getOrDefault(peer.getMemberId().replicaId(), List.of()).stream()
-                .anyMatch(peer::wasDialedAt);
+    /** Returns the last location of the member with the id of {@code peer}, if a dial has now reached {@code peer} there. */
+    public Optional<MemberLocation> findSharedLocation(Peer peer) {
+        return findLocation(peer.getMemberId().replicaId())
+                .filter(location -> location.dialedAddresses().stream().anyMatch(peer::wasDialedAt));
+    }
+
+    private Optional<MemberLocation> findLocation(String replicaId) {
+        return locations.findLocation(replicaId, findLastRegisteredAddress(replicaId), membership);
+    }
+
+    private @Nullable String findLastRegisteredAddress(String replicaId) {
+        return addresses.getOrDefault(replicaId, removedAddresses.get(replicaId));
     }
 
     /** Returns whether {@code peer} is no member, and has not been reached at the registered address of its id. */
@@ -160,7 +174,7 @@ public final class PeerNetwork {
         connections.removeIf(PeerConnection::isClosed);
         connections.forEach(PeerConnection::onTick);
         peers.values().forEach(Peer::onTick);
-        peers.values().forEach(this::recordMemberAddresses);
+        peers.values().forEach(this::recordLocation);
         if (peers.values().stream().anyMatch(Peer::hasJustStalled)) {
             peers.values().forEach(Peer::startSendingCopies);
         }
@@ -251,13 +265,10 @@ public final class PeerNetwork {
                 .detector();
     }
 
-    /** A member's configured address counts only after a dial, because a new host may name that of its predecessor. */
-    private void recordMemberAddresses(Peer peer) {
-        String replicaId = peer.getMemberId().replicaId();
-        if (isAtRegisteredAddress(peer)) {
-            unregisteredMemberAddresses.remove(replicaId);
-        } else if (membership.contains(peer.getMemberId())) {
-            unregisteredMemberAddresses.put(replicaId, peer.listDialedAddresses());
+    private void recordLocation(Peer peer) {
+        String address = findLastRegisteredAddress(peer.getMemberId().replicaId());
+        if (address != null && membership.listConfiguredMembers().contains(peer.getMemberId())) {
+            locations.recordSession(peer, address);
         }
     }
 
@@ -335,16 +346,36 @@ public final class PeerNetwork {
                 dialTarget(new DialTarget(replicaId, address, PeerFrame.Channel.CONTROL));
                 logUnregisteredHost(peer, address);
             }
-            if (peer != null && !isAtRegisteredAddress(peer)) {
-                peer.takeAddressToProbe()
-                        .ifPresent(target -> dialTarget(new DialTarget(replicaId, target, PeerFrame.Channel.CONTROL)));
-            }
         });
+        List.copyOf(peers.values()).forEach(this::probeAddresses);
+    }
+
+    /** Finds out where {@code peer} runs, if it has dialed this replica and may be elsewhere than at a registered address. */
+    private void probeAddresses(Peer peer) {
+        String replicaId = peer.getMemberId().replicaId();
+        String address = findLastRegisteredAddress(replicaId);
+        if (address == null || peer.wasDialedAt(address)) {
+            return;
+        }
+        Set<String> targets = new TreeSet<>(
+                List.of(peer.getConfiguredAddress(), settings.seedAddresses().getOrDefault(replicaId, address)));
+        targets.remove(address);
+        if (!membership.contains(peer.getMemberId())) {
+            findLocation(replicaId).ifPresent(location -> targets.addAll(location.dialedAddresses()));
+            if (removedAddresses.containsKey(replicaId)) {
+                targets.add(address);
+            }
+        }
+        targets.removeIf(target -> target.isEmpty() || peer.wasDialedAt(target));
+        if (!targets.isEmpty() && peer.tryStartProbe()) {
+            targets.forEach(target -> dialTarget(new DialTarget(replicaId, target, PeerFrame.Channel.CONTROL)));
+        }
     }
 
     /** Logs once per session, after several dials of {@code registeredAddress}. An empty replica knows no members. */
     private void logUnregisteredHost(Peer peer, String registeredAddress) {
         if (lastPosition.get().index() > 0
+                && findSharedLocation(peer).isEmpty()
                 && peer.getAgeTicks() / Ticks.RECONNECT_INTERVAL == UNREGISTERED_HOST_DIAL_COUNT) {
             LOGGER.warn(
                     "{} ignores {}, which is not at its registered address {}. If it is a replaced host, stop it."

@@ -9,7 +9,7 @@ final class FileNames {
     static final String SEGMENT_PREFIX = "segment-";
     static final String SNAPSHOT_PREFIX = "snapshot-";
     static final String RETAINED_PREFIX = "retained-";
-    static final String COMMIT_HINT = "commit-hint";
+    static final String HINTS = "hints";
     static final String TEMPORARY_PREFIX = "temporary-";
     static final String QUARANTINE_PREFIX = "corrupt-";
 

@@ -9,7 +9,7 @@ public record OpenStorage(
         LogWriter logWriter,
         SnapshotStore snapshotStore,
         RetainedEntryStore retainedEntries,
-        CommitHintFile commitHint)
+        HintFile hintFile)
         implements Closeable {
     /** Waits for the writes in progress, then releases the lock. */
     @Override
@@ -18,7 +18,7 @@ public record OpenStorage(
                 logWriter) {
             snapshotStore.close();
             retainedEntries.close();
-            commitHint.close();
+            hintFile.close();
         }
     }
 }

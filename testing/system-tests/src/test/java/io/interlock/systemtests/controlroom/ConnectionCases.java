@@ -48,7 +48,7 @@ abstract class ConnectionCases extends AbstractConsoleCases {
             browser.saveScreenshot("health-no-quorum");
             browser.clickElement(".stale-banner a");
             browser.waitForText(".last-known-summary", "on r1, up to");
-            browser.openPage("last-known?station=S1");
+            browser.typeText(".filters input", "S1\n");
             browser.waitForText("tbody:has(td)", "was closed");
             browser.saveScreenshot("last-known");
             browser.clickElement("header .status");
