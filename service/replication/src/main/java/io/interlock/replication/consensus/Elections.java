@@ -479,7 +479,23 @@ final class Elections {
         boolean awaitsRival = request.kind() == VoteKind.PRE_VOTE
                 && leaderlessTicks < Ticks.ELECTION_TIMEOUT
                 && rivals.stream().anyMatch(rival -> rival.hasRecentInput() && !grantingVoters.contains(rival));
-        return !awaitsRival && quorums.isQuorum(grantingVoters::contains);
+        return !awaitsRival && !awaitsPreferredVoter(request) && quorums.isQuorum(grantingVoters::contains);
+    }
+
+    /**
+     * The voters that have granted {@code request} would also grant that of a voter with priority, which may be on its way.
+     * Both would become candidates, and four voters could split evenly.
+     */
+    private boolean awaitsPreferredVoter(RequestVote request) {
+        Candidate self = createCandidate(raft.getSelf(), request);
+        return request.kind() == VoteKind.PRE_VOTE
+                && leaderlessTicks < Ticks.PREFERRED_VOTER_TIMEOUT
+                && quorums.listConnectedVoters().stream()
+                        .anyMatch(voter -> voter.hasRecentInput()
+                                && !voter.getState().isLeader()
+                                && !grantingVoters.contains(voter)
+                                && !dissentingVoters.contains(voter)
+                                && createCandidate(voter.getMemberId(), request).hasPriorityOver(self));
     }
 
     /** Returns whether every voter that can campaign, and a majority, has lost the leader and would grant {@code request}. */

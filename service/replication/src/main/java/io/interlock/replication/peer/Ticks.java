@@ -39,6 +39,9 @@ public final class Ticks {
     /** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */
     public static final int ELECTION_TIMEOUT = 20;
 
+    /** How long after the loss of the leader a pre-vote waits for the answer of a voter that would win a tie. */
+    public static final int PREFERRED_VOTER_TIMEOUT = 2;
+
     /** How long a suspect replica without a leader leaves the election to a majority that is not suspect. */
     public static final int SUSPECT_CANDIDACY_DELAY = 4 * ELECTION_TIMEOUT;
 
