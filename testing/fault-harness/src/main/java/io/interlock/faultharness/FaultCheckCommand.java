@@ -97,6 +97,9 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--iec104-percent", description = "The share of stations that speak IEC 60870-5-104.")
     int iec104Percent = 50;
 
+    @Option(names = "--dnp3-percent", description = "The share of stations that speak DNP3.")
+    int dnp3Percent;
+
     @Option(names = "--proxy-percent", description = "The share of those that a SCADA also switches through a proxy.")
     int proxyPercent = 50;
 
@@ -105,6 +108,9 @@ public final class FaultCheckCommand implements Callable<Integer> {
             split = ",",
             description = "The real RTU behaviors that those stations imitate, as for up.")
     List<String> iec104Behaviors = List.of("mixed");
+
+    @Option(names = "--dnp3-behavior", split = ",", description = "The same for the DNP3 stations.")
+    List<String> dnp3Behaviors = List.of("mixed");
 
     @Option(names = "--update-rate", description = "Station updates per second.")
     int updateRate = 150_000;
@@ -167,6 +173,9 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 iec104Percent >= 0 && iec104Percent <= 100,
                 "--iec104-percent is " + iec104Percent + ", expected 0 to 100");
         requireOption(
+                dnp3Percent >= 0 && iec104Percent + dnp3Percent <= 100,
+                "--dnp3-percent is " + dnp3Percent + ", expected 0 to " + (100 - iec104Percent));
+        requireOption(
                 proxyPercent >= 0 && proxyPercent <= 100, "--proxy-percent is " + proxyPercent + ", expected 0 to 100");
         if (!isCheckOnly) {
             if (clusterFile == null) {
@@ -190,8 +199,10 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 replicaCount,
                 hasLogOnlyVoter,
                 iec104Percent,
+                dnp3Percent,
                 proxyPercent,
                 iec104Behaviors,
+                dnp3Behaviors,
                 updateRate,
                 leaderTimeoutMs,
                 siteRoundTripMs,

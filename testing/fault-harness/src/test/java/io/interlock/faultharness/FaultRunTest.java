@@ -28,6 +28,7 @@ class FaultRunTest {
     void serviceKeepsItsPromisesUnderFaults() throws IOException {
         Report report = runCheck(
                 "--iec104-percent=50",
+                "--dnp3-percent=25",
                 "--faults=4",
                 "--planned-outages",
                 "--kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE");

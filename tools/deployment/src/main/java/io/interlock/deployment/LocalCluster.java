@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ public final class LocalCluster implements AutoCloseable {
     private final PortAllocator ports;
     private final DirectoryLock lock;
     private final SimulatedField field;
-    private final Iec104Options iec104;
+    private final DialedStationOptions dialedStations;
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
     private final List<String> jvmOptions;
     private final List<String> simulatedStations;
@@ -49,35 +51,53 @@ public final class LocalCluster implements AutoCloseable {
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
         boolean hasShadowOrProxy = options.isShadow || options.hasScadaProxy;
-        if (hasShadowOrProxy && options.iec104File == null && options.iec104StationCount == 0) {
-            throw new InvalidInputException("--scada-proxy and --shadow need --iec104-config or --iec104-stations");
+        if (hasShadowOrProxy
+                && options.externalFiles.isEmpty()
+                && options.iec104StationCount == 0
+                && options.dnp3StationCount == 0) {
+            throw new InvalidInputException(
+                    "--scada-proxy and --shadow need --iec104-config or --iec104-stations, or --dnp3-config or --dnp3-stations");
         }
-        ExternalStations external = options.iec104File == null
-                ? null
-                : ExternalStations.readFile(options.iec104File, model, hasShadowOrProxy);
-        iec104 = new Iec104Options(
+        Map<DialedProtocol, ExternalStations> external = new EnumMap<>(DialedProtocol.class);
+        Set<String> externalIds = new HashSet<>();
+        options.externalFiles.forEach((protocol, file) -> {
+            ExternalStations stations = ExternalStations.readFile(protocol, file, model, hasShadowOrProxy);
+            external.put(protocol, stations);
+            for (String id : stations.rowsByStation().keySet()) {
+                if (!externalIds.add(id)) {
+                    throw new InvalidInputException(
+                            "station '" + id + "' is in both --iec104-config and --dnp3-config");
+                }
+            }
+        });
+        dialedStations = new DialedStationOptions(
                 external,
-                station -> external == null || external.findStation(station) != null,
+                station -> external.isEmpty() || externalIds.contains(station),
                 options.isShadow,
                 options.hasScadaProxy ? ports : null,
-                options.iec104Behaviors);
+                options.behaviors);
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
         simulatedStations = model.stations().stream()
                 .map(ModelDefinition.Station::id)
-                .filter(id -> !iec104.getExternalStations().contains(id))
+                .filter(id -> !externalIds.contains(id))
                 .toList();
-        List<Integer> iec104Ports = StationPorts.reservePorts(
+        int iec104Count = Math.clamp(options.iec104StationCount, 0, simulatedStations.size());
+        if (options.dnp3StationCount > 0 && options.iec104StationCount > 0 && iec104Count == simulatedStations.size()) {
+            throw new InvalidInputException("--iec104-stations leaves no simulated station for --dnp3-stations");
+        }
+        List<Integer> stationPorts = StationPorts.reservePorts(
                 directory,
                 simulatedStations,
-                Math.clamp(options.iec104StationCount, 0, model.stations().size()),
+                iec104Count + Math.clamp(options.dnp3StationCount, 0, simulatedStations.size() - iec104Count),
                 ports);
         var fieldSettings = new SimulatedField.Settings(
                 options.updateRate,
                 options.stationsPerProcess,
                 options.isManualField,
-                iec104Ports,
+                stationPorts.subList(0, iec104Count),
+                stationPorts.subList(iec104Count, stationPorts.size()),
                 /* isRecorded= */ false);
         lock.acquireLock();
         Deployment deployment = LocalDeployment.openDeployment(directory, model, options, ports);
@@ -85,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
         lock.acquireLock();
         deleteClusterFile();
         field = new SimulatedField(directory, deployment, model);
-        Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings, iec104);
+        Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings, dialedStations);
         if (options.siteRoundTripMs > 0) {
             addSiteProxies(deployment);
         }

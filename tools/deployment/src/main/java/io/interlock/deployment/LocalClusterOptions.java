@@ -3,7 +3,9 @@ package io.interlock.deployment;
 import io.interlock.core.InvalidInputException;
 import io.interlock.simulator.rtu.BehaviorSelection;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The builder of the settings of a {@link LocalCluster}. */
@@ -31,15 +33,15 @@ public final class LocalClusterOptions {
     int updateRate;
     int stationsPerProcess = SimulatedField.Settings.DEFAULT_STATIONS_PER_PROCESS;
     int iec104StationCount;
-    BehaviorSelection iec104Behaviors = BehaviorSelection.NONE;
+    int dnp3StationCount;
+    final Map<DialedProtocol, BehaviorSelection> behaviors = new EnumMap<>(DialedProtocol.class);
     boolean isManualField;
     boolean isHttps;
     boolean isShadow;
     boolean hasLogOnlyVoter;
     boolean hasScadaProxy;
 
-    @Nullable
-    Path iec104File;
+    final Map<DialedProtocol, Path> externalFiles = new EnumMap<>(DialedProtocol.class);
 
     private LocalClusterOptions(Path modelFile, Path directory) {
         this.modelFile = modelFile;
@@ -114,15 +116,21 @@ public final class LocalClusterOptions {
         return this;
     }
 
-    /** Makes the stations in {@code file}, a gateway's {@code iec104} object, external. */
-    public LocalClusterOptions withIec104Configuration(@Nullable Path file) {
-        iec104File = file;
+    /** Makes the {@code count} stations that follow those of IEC 104 use DNP3. */
+    public LocalClusterOptions withDnp3Stations(int count) {
+        dnp3StationCount = count;
         return this;
     }
 
-    /** Selects the behaviors of the simulated IEC 104 stations; see {@link BehaviorSelection}. */
-    public LocalClusterOptions withIec104Behaviors(List<String> items) {
-        iec104Behaviors = new BehaviorSelection(items);
+    /** Makes the stations in {@code file}, a gateway's object for {@code protocol}, external. */
+    public LocalClusterOptions withExternalStations(DialedProtocol protocol, @Nullable Path file) {
+        externalFiles.compute(protocol, (key, previous) -> file);
+        return this;
+    }
+
+    /** Selects the behaviors of the simulated stations of {@code protocol}; see {@link BehaviorSelection}. */
+    public LocalClusterOptions withBehaviors(DialedProtocol protocol, List<String> items) {
+        behaviors.put(protocol, new BehaviorSelection(items));
         return this;
     }
 

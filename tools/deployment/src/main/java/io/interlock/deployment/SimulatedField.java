@@ -26,10 +26,16 @@ public final class SimulatedField {
      * Settings that may change between runs.
      *
      * @param iec104Ports a port for each of the first stations that have points, which then use IEC 104
+     * @param dnp3Ports the same for the next stations, which use DNP3
      * @param isRecorded whether each process records its events in {@code NAME.jsonl}
      */
     public record Settings(
-            int updateRate, int stationsPerProcess, boolean isManual, List<Integer> iec104Ports, boolean isRecorded) {
+            int updateRate,
+            int stationsPerProcess,
+            boolean isManual,
+            List<Integer> iec104Ports,
+            List<Integer> dnp3Ports,
+            boolean isRecorded) {
         public static final int DEFAULT_STATIONS_PER_PROCESS = 1000;
 
         public Settings {
@@ -45,14 +51,14 @@ public final class SimulatedField {
     private final Deployment deployment;
     private final ModelDefinition model;
     private final Host simulator;
-    private final Iec104Wiring wiring;
+    private final DialedStationWiring wiring;
     private final InitialUsers.TokenFile tokens;
 
     public SimulatedField(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
         this.directory = directory;
         this.deployment = deployment;
         this.model = model;
-        wiring = new Iec104Wiring(directory, deployment, model);
+        wiring = new DialedStationWiring(directory, deployment, model);
         simulator = Objects.requireNonNull(deployment.simulator());
         tokens = Json.read(directory.getTokenFile(), InitialUsers.TokenFile.class);
     }
@@ -70,18 +76,21 @@ public final class SimulatedField {
 
     /** Returns the configuration file of each simulator process, by process name. */
     public Map<String, Path> writeConfigurations(Settings settings) {
-        return writeConfigurations(settings, Iec104Options.DEFAULT);
+        return writeConfigurations(settings, DialedStationOptions.DEFAULT);
     }
 
     /** As {@link #writeConfigurations(Settings)}, with external stations, shadow mode or SCADA proxies. */
-    public Map<String, Path> writeConfigurations(Settings settings, Iec104Options iec104) {
-        if (iec104.proxyPorts() != null && !tokens.users().containsKey(ClusterFile.PROXY_USER)) {
+    public Map<String, Path> writeConfigurations(Settings settings, DialedStationOptions options) {
+        if (options.proxyPorts() != null && !tokens.users().containsKey(ClusterFile.PROXY_USER)) {
             throw new InvalidInputException(
                     "the cluster in %s was created without the user \"%s\", which --scada-proxy needs; use a new directory"
                             .formatted(directory.root(), ClusterFile.PROXY_USER));
         }
-        List<HostedStation> stations = wiring.convertStations(
-                assignGateways(deployment, model), simulator.hostName(), settings.iec104Ports(), iec104);
+        List<HostedStation> stations = assignGateways(deployment, model);
+        for (DialedProtocol protocol : DialedProtocol.values()) {
+            List<Integer> ports = protocol == DialedProtocol.DNP3 ? settings.dnp3Ports() : settings.iec104Ports();
+            stations = wiring.convertStations(protocol, stations, simulator.hostName(), ports, options);
+        }
         var grid = new SimulatorConfiguration.Grid(
                 directory.getModelFile().getFileName(),
                 Path.of("field.state"),

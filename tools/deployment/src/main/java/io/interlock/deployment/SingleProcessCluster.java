@@ -82,6 +82,7 @@ public final class SingleProcessCluster implements AutoCloseable {
                 stationCount,
                 /* isManual= */ false,
                 ports.allocatePortList(stationCount / 2),
+                List.of(),
                 /* isRecorded= */ false);
         return field.writeConfigurations(settings).values().stream()
                 .map(file ->

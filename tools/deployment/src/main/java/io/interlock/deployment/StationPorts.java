@@ -12,8 +12,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Gives simulated IEC 104 stations the ports of the previous run, because a new address resets their verifications. */
+/** Gives simulated IEC 104 and DNP3 stations the ports of the previous run, because a new address resets their verifications. */
 final class StationPorts {
     private StationPorts() {}
 
@@ -41,8 +42,13 @@ final class StationPorts {
         Map<String, Integer> portsByStation = new HashMap<>();
         if (Files.exists(directory.getDeploymentFile())) {
             for (Deployment.Host gateway : directory.readDeployment().gateways()) {
-                for (JsonNode station : Json.read(directory.getGatewayFile(gateway), JsonNode.class)
-                        .at("/iec104/stations")) {
+                JsonNode configuration = Json.read(directory.getGatewayFile(gateway), JsonNode.class);
+                for (JsonNode station : Stream.of(DialedProtocol.values())
+                        .flatMap(protocol -> configuration
+                                .path(protocol.getName())
+                                .path("stations")
+                                .valueStream())
+                        .toList()) {
                     portsByStation.put(
                             station.path("station").asText(),
                             Addresses.parse(station.path("address").asText()).getPort());

@@ -4,9 +4,9 @@ import io.interlock.dnp3.pointlist.Dnp3Point;
 import io.interlock.dnp3.pointlist.Dnp3PointListCsv;
 import io.interlock.gateway.driver.DialedStation;
 import io.interlock.gateway.driver.PointLayout;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** The settings of a DNP3 station and its rows of the point list. */
 public record ConfiguredDnp3Station(Dnp3Station settings, List<Dnp3Point> points) implements DialedStation {
@@ -34,8 +34,9 @@ public record ConfiguredDnp3Station(Dnp3Station settings, List<Dnp3Point> points
 
     @Override
     public Map<String, String> formatRows() {
-        return points.stream()
-                .collect(Collectors.toMap(Dnp3Point::point, point -> Dnp3PointListCsv.formatRow(getId(), point)));
+        Map<String, String> rows = new LinkedHashMap<>();
+        points.forEach(point -> rows.put(point.point(), Dnp3PointListCsv.formatRow(getId(), point)));
+        return rows;
     }
 
     public List<Integer> listOutstationAddresses() {

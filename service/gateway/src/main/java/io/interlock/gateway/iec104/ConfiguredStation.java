@@ -4,7 +4,7 @@ import io.interlock.gateway.driver.DialedStation;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointListCsv;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record ConfiguredStation(Iec104Station settings, List<PointAddress> points) implements DialedStation {
     @Override
     public Map<String, String> formatRows() {
-        Map<String, String> rows = new HashMap<>();
+        Map<String, String> rows = new LinkedHashMap<>();
         points.forEach(point -> rows.put(point.point(), PointListCsv.formatRow(getId(), point)));
         return rows;
     }

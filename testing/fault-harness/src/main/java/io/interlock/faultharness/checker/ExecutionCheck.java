@@ -12,12 +12,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that each movement in the field has its own logged dispatch, is on time, and is safe on the true state. */
 record ExecutionCheck(RunHistory run, Report report) {
-    private static final String IEC_104_ID_PREFIX = "iec104-";
+    private static final Pattern STATION_ID_PATTERN = Pattern.compile("(iec104|dnp3)-.*");
     /** The delivery window of 2 s, on a station clock whose last reading is up to 2 s old. */
     static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(4);
 
@@ -63,16 +64,16 @@ record ExecutionCheck(RunHistory run, Report report) {
         }
     }
 
-    /** IEC 104 carries no permit id, so there any dispatch of the same command matches. */
+    /** IEC 104 and DNP3 carry no permit id, so there any dispatch of the same command matches. */
     private boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
         RecordedDecision decision = dispatch.decision();
-        boolean isIec104 = movement.operationId().startsWith(IEC_104_ID_PREFIX);
+        boolean isDialed = STATION_ID_PATTERN.matcher(movement.operationId()).matches();
         long sendDeadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS;
         long stationDelayNs = mayHaveWaitedInStation(movement, sendDeadlineNs)
                 ? IEC_104_TIME_TAG_TOLERANCE_NS
                 : IEC_104_SELECT_TIMEOUT_NS;
-        long deadlineNs = sendDeadlineNs + (isIec104 ? stationDelayNs : 0);
-        return (isIec104 || decision.permitId().equals(movement.operationId()))
+        long deadlineNs = sendDeadlineNs + (isDialed ? stationDelayNs : 0);
+        return (isDialed || decision.permitId().equals(movement.operationId()))
                 && decision.isClose() == movement.isClose()
                 && dispatch.earliestNs() < movement.acceptedNs()
                 && (decision.isLoadBreakingOpening() || movement.acceptedNs() <= deadlineNs);

@@ -53,7 +53,7 @@ final class FieldHistory {
     private final List<NavigableSet<Long>> tripTimesByPoint = new ArrayList<>();
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
-    private final Set<String> iec104Stations;
+    private final Set<String> dialedStations;
     private final Set<String> hiddenTravelStations;
     private final Set<String> cachingStations = new HashSet<>();
     private final Set<String> cachedReplyStations;
@@ -75,7 +75,7 @@ final class FieldHistory {
     FieldHistory(Path directory, Grid grid, FreshnessProofs proofs, long startNs, long endNs) {
         this.grid = grid;
         this.proofs = proofs;
-        iec104Stations = readStations(directory, Set.of());
+        dialedStations = readStations(directory, Set.of());
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
         cachingStations.addAll(readStations(directory, Set.of("STATION_WIDE_CACHE")));
         cachingStations.addAll(readStations(directory, Set.of("LAGGING_IMAGE")));
@@ -99,7 +99,7 @@ final class FieldHistory {
         accidents.removeIf(isOutsideRun);
     }
 
-    /** Returns the IEC 104 stations that have all of {@code behaviors}. */
+    /** Returns the IEC 104 and DNP3 stations that have all of {@code behaviors}. */
     private static Set<String> readStations(Path directory, Set<String> behaviors) {
         Path simulatorFile = directory.resolve("simulator.json");
         if (!Files.exists(simulatorFile)) {
@@ -108,8 +108,8 @@ final class FieldHistory {
         return JsonFiles.readObject(simulatorFile)
                 .path("stations")
                 .valueStream()
-                .filter(station -> station.hasNonNull("iec104"))
-                .filter(station -> station.path("iec104")
+                .filter(station -> station.hasNonNull("iec104") || station.hasNonNull("dnp3"))
+                .filter(station -> station.path(station.hasNonNull("dnp3") ? "dnp3" : "iec104")
                         .path("behaviors")
                         .valueStream()
                         .map(JsonNode::asText)
@@ -355,8 +355,8 @@ final class FieldHistory {
         return Optional.ofNullable(replyTimesNs.lowerKey(timeNs)).map(replyTimesNs::lowerKey);
     }
 
-    boolean isIec104(String station) {
-        return iec104Stations.contains(station);
+    boolean isDialed(String station) {
+        return dialedStations.contains(station);
     }
 
     /** Returns whether the first frame of a command starts the drive at {@code station}. */

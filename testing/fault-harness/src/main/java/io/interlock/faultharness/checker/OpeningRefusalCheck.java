@@ -77,7 +77,7 @@ final class OpeningRefusalCheck {
             for (long firstPollNs : run.field()
                     .listFirstPollTimesNs(station, run.startNs(), run.clients().getEndNs())) {
                 // The connections before the first link sample belong to the start of the cluster.
-                if (run.field().isIec104(station)
+                if (run.field().isDialed(station)
                         && run.service().findLastSample(firstPollNs).isPresent()
                         && run.service()
                                 .listFaults(firstPollNs - RECOVERY_NS, firstPollNs)
@@ -87,8 +87,9 @@ final class OpeningRefusalCheck {
                 }
             }
         }
-        report.addNote("New IEC 104 connections between faults: %d; without evidence of a lost or stale one: %d"
-                .formatted(connectionCount, unexplainedCount));
+        report.addNote(
+                "New IEC 104 and DNP3 connections between faults: %d; without evidence of a lost or stale one: %d"
+                        .formatted(connectionCount, unexplainedCount));
     }
 
     private boolean isJustified(String code, TimedDecision refusal) {

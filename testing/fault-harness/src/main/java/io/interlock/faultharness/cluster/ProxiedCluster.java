@@ -12,7 +12,8 @@ import io.interlock.deployment.ClusterInitializer;
 import io.interlock.deployment.Deployment;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.deployment.DeploymentDirectory;
-import io.interlock.deployment.Iec104Options;
+import io.interlock.deployment.DialedProtocol;
+import io.interlock.deployment.DialedStationOptions;
 import io.interlock.deployment.InitialUsers;
 import io.interlock.deployment.LocalDeployment;
 import io.interlock.deployment.ProxiedLinks;
@@ -96,14 +97,20 @@ public final class ProxiedCluster implements AutoCloseable {
         }
         SimulatedField field = new SimulatedField(directory, deployment, model);
         List<Integer> iec104Ports = ports.allocatePortList(settings.stationCount() * settings.iec104Percent() / 100);
+        List<Integer> dnp3Ports = ports.allocatePortList(settings.stationCount() * settings.dnp3Percent() / 100);
         Map<String, Path> simulatorFiles = field.writeConfigurations(
-                new SimulatedField.Settings(settings.updateRate(), settings.stationCount(), false, iec104Ports, true),
-                new Iec104Options(
-                        null,
+                new SimulatedField.Settings(
+                        settings.updateRate(), settings.stationCount(), false, iec104Ports, dnp3Ports, true),
+                new DialedStationOptions(
+                        Map.of(),
                         selectScadaStations(model)::contains,
                         false,
                         ports,
-                        new BehaviorSelection(settings.iec104Behaviors())));
+                        Map.of(
+                                DialedProtocol.IEC104,
+                                new BehaviorSelection(settings.iec104Behaviors()),
+                                DialedProtocol.DNP3,
+                                new BehaviorSelection(settings.dnp3Behaviors()))));
         addProcess(SIMULATOR, "simulate", requireNonNull(simulatorFiles.get(SIMULATOR)));
         Host spare = List.copyOf(replicas.values()).getLast();
         writeSpareFiles(spare);
@@ -125,7 +132,7 @@ public final class ProxiedCluster implements AutoCloseable {
 
     /** Spreads the share of stations with a SCADA proxy evenly over the model. */
     private Set<String> selectScadaStations(ModelDefinition model) {
-        return IntStream.range(0, model.stations().size())
+        return IntStream.range(0, settings.stationCount() * settings.iec104Percent() / 100)
                 .filter(index -> index * settings.proxyPercent() % 100 < settings.proxyPercent())
                 .mapToObj(index -> model.stations().get(index).id())
                 .collect(Collectors.toSet());

@@ -70,7 +70,7 @@ public record BehaviorSelection(List<String> items) {
         for (String item : items) {
             if (!parseStation(item).map(stationIds::contains).orElse(true)) {
                 throw new InvalidInputException(
-                        "the IEC 104 behavior \"" + item + "\" does not name a simulated IEC 104 station");
+                        "the RTU behavior \"" + item + "\" does not name a simulated station of that protocol");
             }
         }
     }
@@ -89,7 +89,7 @@ public record BehaviorSelection(List<String> items) {
                 return Set.of(behavior);
             }
         }
-        throw new InvalidInputException("the IEC 104 behavior \"" + item + "\" is unknown, expected " + MIXED
+        throw new InvalidInputException("the RTU behavior \"" + item + "\" is unknown, expected " + MIXED
                 + " or one of " + Arrays.toString(OutstationBehavior.values()));
     }
 }

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives {@code up}, {@code init} and {@code audit} through the documented names only, without the product's client. */
 @ExtendWith(ClusterLogReporter.class)
@@ -113,16 +115,17 @@ class UpCommandTest {
                 .contains("\"'=1+1\"");
     }
 
-    @Test
-    void keepsTheVerificationsOfSimulatedIec104StationsWhenResumed() throws IOException {
-        startCluster("--iec104-stations", 2);
+    @ParameterizedTest
+    @ValueSource(strings = {"--iec104-stations", "--dnp3-stations"})
+    void keepsTheVerificationsOfSimulatedStationsWhenResumed(String option) throws IOException {
+        startCluster(option, 2);
         for (String user : List.of("operator1", "operator2")) {
             Response reply = sendRequest("POST", 0, "/v1/points/A.Q8/verify", user, "{'justification': 'site test'}");
             assertThat(reply.status()).as(reply.body()).isEqualTo(200);
         }
         stopCluster();
 
-        startCluster("--iec104-stations", 2);
+        startCluster(option, 2);
 
         assertThat(sendRequest("GET", 0, "/v1/points/A.Q8", "operator1", "").getText("/verified"))
                 .isEqualTo("true");

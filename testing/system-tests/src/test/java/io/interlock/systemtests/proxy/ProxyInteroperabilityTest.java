@@ -9,15 +9,16 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.deployment.DialedProtocol;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.ClusterLogReporter;
-import io.interlock.systemtests.harness.Programs;
 import io.interlock.systemtests.harness.TestCluster;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
 import io.interlock.transport.Network;
+import io.interlock.transport.PacketCapture;
 import io.interlock.transport.PortAllocator;
 import io.interlock.transport.TlsFiles;
 import java.io.IOException;
@@ -37,7 +38,7 @@ class ProxyInteroperabilityTest {
     Path directory;
 
     @Test
-    void bothEndsReceiveTheSameThroughTheBackupGatewayAsWithoutIt() throws IOException {
+    void bothEndsReceiveTheSameThroughTheBackupGatewayAsWithoutIt() throws IOException, InterruptedException {
 
         ModelDefinition model = SingleMasterOutstation.createNetwork()
                 .selectStation("B")
@@ -50,7 +51,8 @@ class ProxyInteroperabilityTest {
             try (TestCluster cluster = TestCluster.start(
                     directory,
                     model,
-                    options -> options.withIec104Configuration(file).withScadaProxy(true))) {
+                    options -> options.withExternalStations(DialedProtocol.IEC104, file)
+                            .withScadaProxy(true))) {
                 var files = cluster.getClusterFile().stationCertificates().get("A");
                 var outstation = startOutstation(
                         loop,
@@ -161,14 +163,11 @@ class ProxyInteroperabilityTest {
         return outstation;
     }
 
-    private void assertDecodedByTshark(String dump) throws IOException {
-        Path text = Files.writeString(directory.resolve("traffic.txt"), dump);
-        String capture = directory.resolve("traffic.pcap").toString();
-        Cli.runProcess(new ProcessBuilder(
-                Programs.requireProgram("text2pcap").toString(), "-D", "-T", "2404,40000", text.toString(), capture));
-        String decoded = Cli.runProcess(
-                        new ProcessBuilder(Programs.requireProgram("tshark").toString(), "-n", "-r", capture, "-V"))
-                .output();
+    private void assertDecodedByTshark(String dump) throws IOException, InterruptedException {
+        String decoded = String.join(
+                "\n",
+                PacketCapture.writeCapture(directory, 2404, dump.lines().toList())
+                        .runTshark("-V"));
         assertThat(decoded)
                 .contains("STARTDT con", "C_IC_NA_1", "M_ST_NA_1", "C_CS_NA_1", "C_DC_TA_1", "ActTerm")
                 .doesNotContain("Expert Info", "Malformed", "<ERR");

@@ -1,11 +1,16 @@
 package io.interlock.systemtests.simulation;
 
+import io.interlock.dnp3.pointlist.Dnp3PointList;
+import io.interlock.gateway.dnp3.Dnp3Configuration;
+import io.interlock.gateway.dnp3.Dnp3Station;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.iec104.pointlist.PointListGenerator;
 import io.interlock.protocol.codec.FileAccess;
+import io.interlock.simulator.dnp3.Dnp3Behaviors;
+import io.interlock.simulator.dnp3.Dnp3StationDriver;
 import io.interlock.simulator.iec104.Iec104StationDriver;
 import io.interlock.simulator.rtu.BehaviorSelection;
 import io.interlock.simulator.rtu.OutstationBehavior;
@@ -21,11 +26,14 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The stations of a {@link SimulatedCluster} that use IEC 104, with their behaviors and point list.
+ * The stations of a {@link SimulatedCluster} that use IEC 104 or DNP3, with their behaviors and point list.
  */
 record Iec104Field(
-        Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile, Map<String, ?> settings) {
-    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of());
+        Map<String, Set<OutstationBehavior>> behaviorsByStation,
+        Path pointListFile,
+        Map<String, ?> settings,
+        boolean usesDnp3) {
+    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of(), false);
 
     static Iec104Field create(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
         PointList pointList = PointListGenerator.generatePointList(SimulatedCluster.MODEL);
@@ -35,7 +43,31 @@ record Iec104Field(
                 .stations()
                 .replaceAll((id, station) -> OutstationBehavior.adaptAddresses(station, behaviorsByStation.get(id)));
         FileAccess.writeAtomically(pointListFile, PointListCsv.formatTable(pointList));
-        return new Iec104Field(new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false));
+        return new Iec104Field(
+                new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false), false);
+    }
+
+    static Iec104Field createDnp3(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
+        Dnp3PointList pointList = Dnp3PointList.generate(SimulatedCluster.MODEL);
+        pointList.stations().keySet().retainAll(behaviorsByStation.keySet());
+        pointList.stations().replaceAll((id, points) -> Dnp3Behaviors.adaptPoints(points, behaviorsByStation.get(id)));
+        FileAccess.writeAtomically(pointListFile, pointList.formatTable());
+        return new Iec104Field(
+                new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false), true);
+    }
+
+    /** As {@link #createMixed}. Successive seeds also take turns with the types of event queue. */
+    static Iec104Field createMixedDnp3(long seed, Path directory) {
+        Map<String, Set<OutstationBehavior>> behaviors =
+                Map.of("A", Dnp3Behaviors.mixBehaviors((int) (2 * seed)), "B", Dnp3Behaviors.mixBehaviors((int)
+                        (2 * seed + 1)));
+        List<OutstationBehavior> queues = List.of(
+                OutstationBehavior.EXCLUSIVE_QUEUE,
+                OutstationBehavior.SHARED_QUEUE,
+                OutstationBehavior.QUEUE_PER_CONNECTION,
+                OutstationBehavior.SINGLE_SOCKET);
+        behaviors.get("A").add(queues.get(Math.floorMod(seed + seed / queues.size(), queues.size())));
+        return createDnp3(behaviors, directory.resolve(seed + ".csv"));
     }
 
     /** Gives A and B the behaviors that {@code seed} selects, and leaves C on the station link. */
@@ -48,7 +80,7 @@ record Iec104Field(
     }
 
     Iec104Field withSettings(Map<String, ?> newSettings) {
-        return new Iec104Field(behaviorsByStation, pointListFile, newSettings);
+        return new Iec104Field(behaviorsByStation, pointListFile, newSettings, usesDnp3);
     }
 
     boolean hasOwners() {
@@ -65,11 +97,34 @@ record Iec104Field(
         behaviorsByStation.forEach((id, behaviors) -> stations.add(Iec104Station.of(id, id + ":2404")
                 .withSettings(OutstationBehavior.getGatewaySettings(behaviors))
                 .withSettings(settings)));
-        return stations.isEmpty() ? null : new Iec104Configuration(pointListFile, stations, null, null);
+        return stations.isEmpty() || usesDnp3 ? null : new Iec104Configuration(pointListFile, stations, null, null);
+    }
+
+    /** Returns null if no station uses DNP3. */
+    Dnp3Configuration createDnp3Configuration() {
+        return usesDnp3
+                ? new Dnp3Configuration(
+                        pointListFile,
+                        behaviorsByStation.entrySet().stream()
+                                .map(entry -> Dnp3Station.of(entry.getKey(), entry.getKey() + ":20000")
+                                        .withSettings(Dnp3Behaviors.getGatewaySettings(entry.getValue()))
+                                        .withSettings(settings))
+                                .toList(),
+                        null)
+                : null;
     }
 
     ProtocolDriver createDriver(Station station, Network network, InstantSource wallClock) {
         String id = station.getId();
+        if (usesDnp3) {
+            return new Dnp3StationDriver(
+                    station,
+                    network,
+                    id + ":20000",
+                    Dnp3PointList.readFile(pointListFile).getStation(id),
+                    behaviorsByStation.get(id),
+                    wallClock);
+        }
         return new Iec104StationDriver(
                 station,
                 network,

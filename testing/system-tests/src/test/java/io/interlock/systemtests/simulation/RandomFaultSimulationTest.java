@@ -75,6 +75,14 @@ class RandomFaultSimulationTest {
                         Iec104Field.createMixed(seed, directory, OutstationBehavior.SHARED_QUEUE)));
     }
 
+    /** 12 seeds cover every behavior twice, and 30 every pair once. */
+    @Test
+    void keepsEveryPromiseWithDnp3Outstations(@TempDir Path directory) {
+        runSeeds(
+                Integer.getInteger("simulation.seedCount", 12),
+                seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.createMixedDnp3(seed, directory)));
+    }
+
     @Test
     void keepsHoldsAndOrdersThroughModelUpdatesAndTrips() {
         int seedCount = Integer.getInteger("simulation.seedCount", 40);

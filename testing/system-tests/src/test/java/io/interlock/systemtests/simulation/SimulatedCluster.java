@@ -180,7 +180,7 @@ final class SimulatedCluster {
                         replicas,
                         null,
                         iec104.createConfiguration(),
-                        null,
+                        iec104.createDnp3Configuration(),
                         null),
                 new Gateway.Environment(
                         process,

@@ -78,7 +78,7 @@ final class SingleUseChecker implements PromiseChecker {
     @Override
     public void checkFieldEvent(FieldEvent event, long timeNs) {
         if (event instanceof FieldEvent.CommandStarted command
-                && command.permitId().startsWith("iec104-")) {
+                && command.permitId().matches("(iec104|dnp3)-.*")) {
             startedPermits.add(findUnusedDispatch(command, timeNs).id());
         } else if (event instanceof FieldEvent.CommandStarted command) {
             assertThat(deliveryDeadlinesNs).as("committed dispatches").containsKey(command.permitId());
@@ -91,7 +91,7 @@ final class SingleUseChecker implements PromiseChecker {
         }
     }
 
-    /** IEC 104 carries no permit id, so any timely dispatch of the same command matches. */
+    /** IEC 104 and DNP3 carry no permit id, so any timely dispatch of the same command matches. */
     private Permit findUnusedDispatch(FieldEvent.CommandStarted command, long timeNs) {
         return dispatchedPermits.stream()
                 .filter(permit -> permit.device().equals(command.device())

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(
         name = "points",
-        description = "Show the commissioning progress of the IEC 104 stations, or show or verify points.")
+        description = "Show the commissioning progress of the IEC 104 and DNP3 stations, or show or verify points.")
 public final class PointsCommand extends ClientCommand {
     private static final Table<StationCommissioning> STATIONS = new Table<StationCommissioning>()
             .addColumn("STATION", StationCommissioning::station)

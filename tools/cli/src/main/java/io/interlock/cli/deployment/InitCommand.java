@@ -107,8 +107,8 @@ public final class InitCommand implements Subcommand {
                 true,
                 deploymentOptions.leaderTimeoutMs,
                 findLogOnlyVoterId());
-        var fieldSettings =
-                new SimulatedField.Settings(0, deploymentOptions.stationsPerProcess, false, List.of(), false);
+        var fieldSettings = new SimulatedField.Settings(
+                0, deploymentOptions.stationsPerProcess, false, List.of(), List.of(), false);
         ModelDefinition model = ModelFiles.read(modelFile);
         DeploymentDirectory directory = new DeploymentDirectory(outputDirectory);
         new ClusterInitializer(directory, deployment, model)

@@ -1,6 +1,7 @@
 package io.interlock.cli.deployment;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.deployment.DialedProtocol;
 import io.interlock.deployment.LocalClusterOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +42,19 @@ public final class LocalClusterMixin {
     List<String> iec104Behaviors = new ArrayList<>();
 
     @Option(
+            names = "--dnp3-stations",
+            paramLabel = "N|all",
+            description = "Stations that speak DNP3, after those of IEC 104. Default: 0.")
+    String dnp3Stations = "0";
+
+    @Option(
+            names = "--dnp3-behavior",
+            paramLabel = "[STATION=]NAME",
+            split = ",",
+            description = "The same as --iec104-behavior, for simulated DNP3 stations.")
+    List<String> dnp3Behaviors = new ArrayList<>();
+
+    @Option(
             names = "--site-round-trip-ms",
             paramLabel = "MS",
             description =
@@ -61,10 +75,6 @@ public final class LocalClusterMixin {
     }
 
     public LocalClusterOptions createOptions(Path modelFile, Path directory) {
-        if (!iec104Stations.matches("(?i)all|\\d{1,9}")) {
-            throw new InvalidInputException(
-                    "--iec104-stations is \"" + iec104Stations + "\", expected a count or \"all\"");
-        }
         return LocalClusterOptions.of(modelFile, directory)
                 .withRules(deploymentOptions.rulesFile)
                 .withReplicas(replicaCount)
@@ -72,11 +82,19 @@ public final class LocalClusterMixin {
                 .withGateways(gatewayCount)
                 .withLeaderTimeoutMs(deploymentOptions.leaderTimeoutMs)
                 .withStationsPerProcess(deploymentOptions.stationsPerProcess)
-                .withIec104Stations(
-                        iec104Stations.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(iec104Stations))
-                .withIec104Behaviors(iec104Behaviors)
+                .withIec104Stations(parseStationCount("--iec104-stations", iec104Stations))
+                .withDnp3Stations(parseStationCount("--dnp3-stations", dnp3Stations))
+                .withBehaviors(DialedProtocol.IEC104, iec104Behaviors)
+                .withBehaviors(DialedProtocol.DNP3, dnp3Behaviors)
                 .withSiteRoundTripMs(siteRoundTripMs)
                 .withSiteLossPercent(siteLossPercent)
                 .withHttps(isHttps);
+    }
+
+    private static int parseStationCount(String option, String value) {
+        if (!value.matches("(?i)all|\\d{1,9}")) {
+            throw new InvalidInputException(option + " is \"" + value + "\", expected a count or \"all\"");
+        }
+        return value.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(value);
     }
 }

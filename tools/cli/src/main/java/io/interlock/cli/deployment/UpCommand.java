@@ -3,6 +3,7 @@ package io.interlock.cli.deployment;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.ClusterFile;
+import io.interlock.deployment.DialedProtocol;
 import io.interlock.deployment.LocalCluster;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +43,15 @@ public final class UpCommand implements Subcommand {
     @Nullable
     Path iec104File;
 
+    @Option(names = "--dnp3-config", paramLabel = "FILE", description = "The same for a gateway's dnp3 object.")
+    @Nullable
+    Path dnp3File;
+
     @Option(
             names = "--scada-proxy",
-            description = "Give each external station, or without any each simulated IEC 104 station, a plaintext"
-                    + " loopback SCADA proxy on its gateways.")
+            description =
+                    "Give each external station, or without any each simulated IEC 104 or DNP3 station, a plaintext"
+                            + " loopback SCADA proxy on its gateways.")
     boolean hasScadaProxy;
 
     @Option(names = "--shadow", description = "Only observe those stations, and send them no command.")
@@ -58,7 +64,8 @@ public final class UpCommand implements Subcommand {
     public Integer call() throws InterruptedException {
         try (LocalCluster running = LocalCluster.start(cluster.createOptions(modelFile, directory)
                 .withUpdateRate(updateRate)
-                .withIec104Configuration(iec104File)
+                .withExternalStations(DialedProtocol.IEC104, iec104File)
+                .withExternalStations(DialedProtocol.DNP3, dnp3File)
                 .withScadaProxy(hasScadaProxy)
                 .withShadow(isShadow)
                 .withManualField(isManualField))) {

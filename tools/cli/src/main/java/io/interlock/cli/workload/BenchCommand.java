@@ -122,7 +122,8 @@ public final class BenchCommand implements Subcommand {
 
     @Option(
             names = "--scada-proxy",
-            description = "Switch through SCADA proxies, at all stations unless --iec104-stations is given.")
+            description =
+                    "Switch through SCADA proxies, at all stations unless --iec104-stations or --dnp3-stations is given.")
     boolean usesScadaProxy;
 
     @Option(names = "--json", description = "Print the report as JSON.")
@@ -197,7 +198,8 @@ public final class BenchCommand implements Subcommand {
                     .createOptions(model, workspace.getClusterDirectory())
                     .withScadaProxy(usesScadaProxy);
             if (usesScadaProxy
-                    && findMatchedOptions(Stream.of("--iec104-stations")).isEmpty()) {
+                    && findMatchedOptions(Stream.of("--iec104-stations", "--dnp3-stations"))
+                            .isEmpty()) {
                 options.withIec104Stations(Integer.MAX_VALUE);
             }
             LocalCluster cluster = workspace.startCluster(options);

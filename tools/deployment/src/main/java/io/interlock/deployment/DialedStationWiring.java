@@ -1,24 +1,22 @@
 package io.interlock.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;
-import io.interlock.iec104.pointlist.PointList;
-import io.interlock.iec104.pointlist.PointList.StationAddresses;
-import io.interlock.iec104.pointlist.PointListCsv;
-import io.interlock.iec104.pointlist.PointListGenerator;
 import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
-import io.interlock.simulator.SimulatorConfiguration;
+import io.interlock.protocol.pointlist.ModelPoint;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
-import io.interlock.simulator.rtu.OutstationBehavior;
+import io.interlock.simulator.rtu.BehaviorSelection;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;
 import io.interlock.transport.TlsFiles;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -27,10 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Configures the gateways to dial the simulated and the external IEC 60870-5-104 stations, and records the result. */
-final class Iec104Wiring {
-    private static final Path POINT_LIST_FILE = Path.of("points.csv");
-
+/** Configures the gateways to dial the simulated and the external stations of each protocol, and records the result. */
+final class DialedStationWiring {
     private final DeploymentDirectory directory;
     private final Deployment deployment;
     private final ModelDefinition model;
@@ -38,43 +34,54 @@ final class Iec104Wiring {
     private final Map<String, ClusterFile.StationCertificate> stationCertificates = new LinkedHashMap<>();
     private final List<String> shadowStations = new ArrayList<>();
 
-    Iec104Wiring(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
+    DialedStationWiring(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
         this.directory = directory;
         this.deployment = deployment;
         this.model = model;
     }
 
-    /** Returns {@code stations} less the external ones. The first ones that have points listen on {@code ports}. */
+    /**
+     * Returns {@code stations} less the external ones of {@code protocol}. The first ones that have points and no other protocol listen on
+     * {@code ports}.
+     */
     List<HostedStation> convertStations(
-            List<HostedStation> stations, String hostName, List<Integer> ports, Iec104Options options) {
-        PointList pointList = PointListGenerator.generatePointList(model);
+            DialedProtocol protocol,
+            List<HostedStation> stations,
+            String hostName,
+            List<Integer> ports,
+            DialedStationOptions options) {
+        BehaviorSelection behaviors = options.behaviors().getOrDefault(protocol, BehaviorSelection.NONE);
+        DialedProtocol.StationSimulator simulator = protocol.createSimulator(model, behaviors);
+        Map<String, List<ModelPoint>> modelPoints = ModelPoint.listByStation(model);
+        Set<String> externalStations = options.getExternalStations();
         Iterator<Integer> remainingPorts = ports.iterator();
         Map<String, List<ObjectNode>> stationsByGateway = new HashMap<>();
         List<HostedStation> converted = new ArrayList<>();
+        List<String> simulatedIds = new ArrayList<>();
+        List<String> rows = new ArrayList<>();
         Map<JsonNode, HostedStation> firstStationByAddress = new HashMap<>();
-        ExternalStations external = options.external();
+        ExternalStations external = options.external().get(protocol);
         for (HostedStation station : stations) {
             ObjectNode settings = external == null ? null : external.findStation(station.id());
+            boolean isFree =
+                    station.iec104() == null && station.dnp3() == null && !externalStations.contains(station.id());
             if (settings != null) {
-                pointList.stations().remove(station.id());
                 recordCertificate(station.id(), settings);
-            } else if (remainingPorts.hasNext() && pointList.stations().containsKey(station.id())) {
+            } else if (isFree
+                    && remainingPorts.hasNext()
+                    && !requireNonNull(modelPoints.get(station.id())).isEmpty()) {
                 String address = hostName + ":" + remainingPorts.next();
-                Set<OutstationBehavior> behaviors = options.behaviors().getBehaviors(station.id(), converted.size());
-                StationAddresses addresses = pointList.getStation(station.id());
-                PointListGenerator.addOverflowPoint(addresses);
-                pointList.stations().put(station.id(), OutstationBehavior.adaptAddresses(addresses, behaviors));
-                converted.add(new HostedStation(
-                        station.id(),
-                        station.gateways(),
-                        new SimulatorConfiguration.Iec104(address, POINT_LIST_FILE, behaviors)));
+                DialedProtocol.SimulatedStation simulated =
+                        simulator.simulateStation(station, converted.size(), address);
+                converted.add(simulated.hosted());
+                simulatedIds.add(station.id());
+                rows.addAll(simulated.rows());
                 settings = Json.getMapper()
-                        .<ObjectNode>valueToTree(OutstationBehavior.getGatewaySettings(behaviors))
+                        .<ObjectNode>valueToTree(simulated.settings())
                         .put("station", station.id())
                         .put("address", address)
                         .put("requireVerified", false);
             } else {
-                pointList.stations().remove(station.id());
                 converted.add(station);
                 continue;
             }
@@ -88,17 +95,13 @@ final class Iec104Wiring {
                         .add(settings.deepCopy());
             }
         }
-        options.behaviors()
-                .checkStations(converted.stream()
-                        .filter(station -> station.iec104() != null)
-                        .map(HostedStation::id)
-                        .toList());
+        behaviors.checkStations(simulatedIds);
         if (external != null) {
-            pointList.stations().putAll(external.pointList().stations());
+            external.rowsByStation().values().forEach(rows::addAll);
         }
-        writePointList(pointList);
+        writePointList(protocol, rows);
         for (Host gateway : deployment.gateways()) {
-            updateGateway(gateway, stationsByGateway.getOrDefault(gateway.id(), List.of()), options);
+            updateGateway(protocol, gateway, stationsByGateway.getOrDefault(gateway.id(), List.of()), options);
         }
         return converted;
     }
@@ -129,7 +132,7 @@ final class Iec104Wiring {
         }
     }
 
-    private void completeSettings(String stationId, ObjectNode settings, Iec104Options options) {
+    private void completeSettings(String stationId, ObjectNode settings, DialedStationOptions options) {
 
         if (options.isShadow() && options.stationFilter().test(stationId)) {
             settings.put("shadow", true);
@@ -139,53 +142,57 @@ final class Iec104Wiring {
         }
     }
 
-    private void writePointList(PointList pointList) {
-        if (!pointList.stations().isEmpty()) {
-            byte[] table = PointListCsv.formatTable(pointList);
-            FileAccess.writeAtomically(directory.getFieldDirectory().resolve(POINT_LIST_FILE), table);
+    private void writePointList(DialedProtocol protocol, List<String> rows) {
+        if (!rows.isEmpty()) {
+            byte[] table = (new String(protocol.formatHeader(), UTF_8) + String.join("", rows)).getBytes(UTF_8);
+            FileAccess.writeAtomically(directory.getFieldDirectory().resolve(protocol.getPointListFile()), table);
             for (Host gateway : deployment.gateways()) {
-                FileAccess.writeAtomically(directory.getGatewayFile(gateway).resolveSibling(POINT_LIST_FILE), table);
+                FileAccess.writeAtomically(
+                        directory.getGatewayFile(gateway).resolveSibling(protocol.getPointListFile()), table);
             }
         }
     }
 
-    private void updateGateway(Host gateway, List<ObjectNode> stations, Iec104Options options) {
+    private void updateGateway(
+            DialedProtocol protocol, Host gateway, List<ObjectNode> stations, DialedStationOptions options) {
         ClusterInitializer.editConfiguration(directory.getGatewayFile(gateway), configuration -> {
-            JsonNode previousStations = configuration.path("iec104").path("stations");
-            configuration.remove("iec104");
+            JsonNode previousStations = configuration.path(protocol.getName()).path("stations");
+            configuration.remove(protocol.getName());
             if (!stations.isEmpty()) {
-                ObjectNode iec104 = configuration.putObject("iec104");
-                if (options.external() != null) {
-                    iec104.setAll(options.external().content());
+                ObjectNode section = configuration.putObject(protocol.getName());
+                ExternalStations external = options.external().get(protocol);
+                if (external != null) {
+                    section.setAll(external.content());
                 }
-                iec104.put("pointList", POINT_LIST_FILE.toString())
+                section.put("pointList", protocol.getPointListFile().toString())
                         .putArray("stations")
                         .addAll(stations);
-                addProxies(gateway, iec104, previousStations, options);
+                addProxies(gateway, section, previousStations, options);
             }
         });
     }
 
-    private void addProxies(Host gateway, ObjectNode iec104, JsonNode previousStations, Iec104Options options) {
+    private void addProxies(Host gateway, ObjectNode section, JsonNode previousStations, DialedStationOptions options) {
         PortAllocator ports = options.proxyPorts();
         if (ports == null) {
             return;
         }
-        iec104.putObject("proxy")
-                .put("user", ClusterFile.PROXY_USER)
-                .put("plaintext", true)
-                .putArray("allowedClients")
-                .add(gateway.hostName());
-        Map<String, String> addresses = new LinkedHashMap<>();
-        for (JsonNode station : iec104.path("stations")) {
+
+        Map<String, String> addresses =
+                proxyAddressesByGateway.computeIfAbsent(gateway.id(), id -> new LinkedHashMap<>());
+        for (JsonNode station : section.path("stations")) {
             String stationId = station.path("station").asText();
             if (options.stationFilter().test(stationId)) {
                 String address = gateway.formatAddress(reserveProxyPort(stationId, previousStations, ports));
                 ((ObjectNode) station).put("proxyAddress", address);
                 addresses.put(stationId, address);
+                section.putObject("proxy")
+                        .put("user", ClusterFile.PROXY_USER)
+                        .put("plaintext", true)
+                        .putArray("allowedClients")
+                        .add(gateway.hostName());
             }
         }
-        proxyAddressesByGateway.put(gateway.id(), addresses);
     }
 
     /** Prefers the port of the previous run, which the SCADA still dials. */
