@@ -1,11 +1,73 @@
 # The independent check of 5.0.0
 
+A model that wrote none of the product listed the promises, recorded clients under load and faults, and checked the records. Every run and
+judgment here is model-run. Its readings of the code are in [the other checks](checks-of-5.0.0.md).
+
+## Promises
+
+The list comes from the brief and the manual. [Guarantees](../docs/guarantees.md#promises) has those with a row in the fault check. That check sends no
+deadline or copy of its own, reads no state, follows no event stream, revokes no token and withdraws no circuit. It sees a reclose or a running farm only if an accident follows.
+So `testing/client-check` adds these, in Python, with no code from the service or the fault check:
+
+| Promise | Row | Judged by |
+| --- | --- | --- |
+| Reads are linearizable, on every replica | `LINEARIZABLE_READS` | No read has a lower version than any reply that preceded it |
+| A read shows one version | `READ_CONTENT` | Its tags equal those of the journal at that version |
+| A known reading is at most 2 s old, also across a change of the owner, a quarantine and an RTU's cache | `TRUE_READINGS` | The simulator's record. Reads aim at stations that changed just over 2 s ago |
+| Retries, copies and answers from followers give one decision | `ONE_ANSWER` | All answers for one key are equal |
+| Answered decisions and tags survive | `DURABLE_RECORDS` | Each replica's exports |
+| The replicas have one history | `ONE_JOURNAL` | Their journals are equal, hashes included |
+| After status 410 a request has no effect, and a repetition after its deadline causes no decision | `EXPIRED_REQUESTS` | The exports. Some originals are held back beyond their deadline |
+| No request is decided after its deadline | `TIMELY_DECISIONS` | The log times of earlier movements |
+| A token works once created, and nowhere once revoked | `TOKENS` | Reads and writes on all replicas at once |
+| An event stream resumes on any replica without a loss or an uncommitted event | `EVENT_STREAM` | The journal. It changes its replica every few seconds, in the middle of a round |
+| A model that was logged in chunks is the same everywhere | `ONE_MODEL` | Downloads by hash, while the fault check updates the model |
+| A term has one leader, and a demotion leaves three voters | `ONE_LEADER` | All statuses, twice a second |
+| A breaker counts as possibly reclosed for `autoRecloseMs`, also across a restart of all replicas | `RECLOSING` | After a trip, the opening of its disconnector is refused while both sides are truly live |
+| A farm without a sensor may run for 3 s | `GRID_FOLLOWING` | After a trip, the close of its breaker is refused |
+| A withdrawn switch is not closed | `WITHDRAWALS` | Its close is refused while it has truly stayed open |
+| Concurrent checks admit no write skew | `WRITE_SKEW` | A breaker's close and its disconnector's opening, sent at once to random replicas, never both have a permit |
+
+After each run, one value of the real record is corrupted for each row, such as a version, an outcome or a lost event. A row that does not report it fails the run.
+That found one row without a case: `WITHDRAWALS` demanded an open breaker from 2 s before the withdrawal, which preceded the trip.
+
+The fault check also excuses late answers during most faults, undecided refusals, lost trips around a gap, and an `ADDRESS_UNVERIFIED` that follows a trip. Those were counted from its record.
+
 ## On separate machines
 
-**Questions.** One machine cannot cut a disk's power, and its sites are proxies. Version 5.0.0 has never run with either fault, and IEC 104 has never run between hosts.
+**Questions.** One machine cannot cut a disk's power, and its sites are proxies. Version 5.0.0 had never run with either fault, and IEC 104 had never run between hosts.
 
 1. Does a power loss of a minority, of a site, or of all replicas and gateways lose an answered request or an acknowledged event, at the full size?
 2. With five replicas at three sites, 20 ms apart: does the service survive the loss of the main site, a survivor's power loss after the demotion, and the site's return?
 3. Does a main site that is cut off from the others, but still reached by clients and stations, give an outdated answer?
 
 The smallest cluster for that has eight hosts: five replicas and two gateways with 4 cores each, and 8 cores for the field and the clients.
+They were AMD EPYC virtual machines, from which the hypervisor took up to 29%. The run was on ffc960ef, with 420 stations, half of them mixed IEC 104 RTUs, and 150,000 updates a second:
+
+    scripts/fault-check --cluster cluster.json --directory a --duration 680 --restoration --seed 4202
+    testing/client-check/client_check.py --cluster cluster.json --record a/client.jsonl --duration 650 --trips
+
+| Second | Fault. A power loss drops unsynced writes | No answers from, to |
+| --- | --- | --- |
+| 12 | Power loss of the leader, for 6 s | |
+| 48 | Power loss of the backup site, with the leader and a gateway, for 10 s | |
+| 92 | Power loss of all replicas and gateways, started at 96 | 92, 103 |
+| 135 | The same, and again at 144, during the recovery; started at 147 | 135, 153 |
+| 195 | The main site, with the leader, is cut off and loses power. Its replicas were demoted at 266 | |
+| 275, 310 | Power loss of one survivor, and then of another, for 5 s | 275, 284; 310, 319 |
+| 342 | The main site returns. Its replicas voted again at 351 and 359 | |
+| 402 | The main site, with the leader, is cut from the other sites, but not from clients and stations. Demoted at 478 | |
+| 480 | Power loss of the backup site, which has two of the three voters. The main site returns at 482, the backup site at 495 | 480, 504 |
+| 545 | The gateways are cut from all replicas. At 553 everything loses power; started at 558 | 545, 565 |
+
+**No promise on permits, reads or durability broke,** in 91,207 decisions and 18,665 commanded movements. `audit verify` gave the same hash and no mismatch on all five replicas.
+
+- **Events.** While no replica could commit, fresh IEC 104 stations had 21 openings, and all are in the journal. Four of them were only on a gateway's disk when it lost power.
+  Station links lost 5 of 40 in those times, all at the last fault, where both gateways died with them (history-2). Of the openings around a gateway's power loss, 20 of 155 and 32 of 244 are missing, by an approximate match.
+  At other times, no opening that a fresh station reported is missing, of 5,169.
+- **Time.** Outside the listed outages, 313 of the storm's 54,366 commands and dispatches took over 250 ms; the median was 28 ms and the p99 182. Of those, 270 followed an outage by at most 6 s.
+  The loss of a leader or a site delayed at most 4. After a start of all replicas, answers resumed in 6 to 9 s, so the target of 5 s was missed (known bug 26).
+- **Refusals.** Two decisions were undecided. 34 had a needless `ADDRESS_UNVERIFIED`; see the findings.
+- `NO_CRASH` had one violation that the procedure caused: the replicas were stopped for their audit while the last one was still exporting.
+- **With two of three voters down, the returned main site could not elect,** although three of five replicas ran. The manual says so.
+
