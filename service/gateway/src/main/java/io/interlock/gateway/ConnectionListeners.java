@@ -7,6 +7,7 @@ import io.interlock.gateway.activation.PeerGateways;
 import io.interlock.gateway.dnp3.Dnp3Observer;
 import io.interlock.gateway.dnp3.Dnp3Outstation;
 import io.interlock.gateway.dnp3.Dnp3SessionFactory;
+import io.interlock.gateway.dnp3proxy.Dnp3Proxy;
 import io.interlock.gateway.driver.DialedOutstation;
 import io.interlock.gateway.driver.DialedStation;
 import io.interlock.gateway.driver.DialingDriver;
@@ -25,6 +26,7 @@ import io.interlock.gateway.proxy.ScadaProxy;
 import io.interlock.gateway.relay.BacklogClient;
 import io.interlock.gateway.relay.ProxyClient;
 import io.interlock.gateway.relay.ProxyEnvironment;
+import io.interlock.gateway.relay.ProxyServer;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
@@ -42,7 +44,10 @@ final class ConnectionListeners implements Cancellable {
     private final ActivationClient activationClient;
     private final OwnerPath ownerPath;
     private final List<Cancellable> serverSockets = new ArrayList<>();
-    private @Nullable BacklogClient backlogs;
+    private @Nullable ProxyServices proxyServices;
+
+    /** What the proxies of all protocols share. */
+    private record ProxyServices(ProxyClient client, BacklogClient backlogs, ProxyMetrics metrics) {}
 
     /** The listeners of one outstation that no protocol changes. */
     private record Agents(OutstationContext context, OwnershipAgent ownership, ActivationAgent activation) {}
@@ -69,21 +74,15 @@ final class ConnectionListeners implements Cancellable {
     }
 
     StationDriver createIec104Driver(List<Outstation> outstations, @Nullable ProxySettings proxySettings) {
-        ProxyEnvironment proxyEnvironment =
-                proxySettings == null ? null : createProxyEnvironment("iec104", proxySettings);
         return new DialingDriver<>(outstations, driverEnvironment, (outstation, context, loop) -> {
             Agents agents = createAgents(outstation, context, loop);
             if (outstation.listProxyAddresses().isEmpty()) {
                 return new Iec104SessionFactory(agents.context(), outstation, agents.activation(), AsduObserver.NONE);
             }
-            if (proxyEnvironment == null) {
-                throw new InvalidInputException("station '"
-                        + outstation.getSettings().station() + "' has a proxyAddress, which needs iec104.proxy");
-            }
-            ScadaProxy proxy = new ScadaProxy(
-                    proxyEnvironment, agents.context(), outstation, agents.activation(), agents.ownership());
-            serverSockets.addAll(proxy.startListening(
-                    proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
+            ProxyEnvironment shared = getProxyEnvironment("iec104", proxySettings, outstation);
+            ScadaProxy proxy =
+                    new ScadaProxy(shared, agents.context(), outstation, agents.activation(), agents.ownership());
+            startProxy(proxy, shared.settings());
             return new Iec104SessionFactory(agents.context(), outstation, proxy, proxy);
         });
     }
@@ -91,31 +90,43 @@ final class ConnectionListeners implements Cancellable {
     StationDriver createDnp3Driver(List<Dnp3Outstation> outstations, @Nullable ProxySettings proxySettings) {
         return new DialingDriver<>(outstations, driverEnvironment, (outstation, context, loop) -> {
             Agents agents = createAgents(outstation, context, loop);
-            if (proxySettings != null || !outstation.listProxyAddresses().isEmpty()) {
-                throw new InvalidInputException("dnp3.proxy and proxyAddress are not supported for DNP3 stations");
+            if (outstation.listProxyAddresses().isEmpty()) {
+                return new Dnp3SessionFactory(agents.context(), outstation, agents.activation(), Dnp3Observer.NONE);
             }
-            return new Dnp3SessionFactory(agents.context(), outstation, agents.activation(), Dnp3Observer.NONE);
+            ProxyEnvironment shared = getProxyEnvironment("dnp3", proxySettings, outstation);
+            Dnp3Proxy proxy =
+                    new Dnp3Proxy(shared, agents.context(), outstation, agents.activation(), agents.ownership());
+            startProxy(proxy, shared.settings());
+            return new Dnp3SessionFactory(agents.context(), outstation, proxy, proxy);
         });
     }
 
-    private ProxyEnvironment createProxyEnvironment(String protocolName, ProxySettings settings) {
-        ProxyClient client = new ProxyClient(
-                uplink,
-                diagnoses,
-                protocolName,
-                settings.user(),
-                environment.random().nextLong());
-        uplink.addListener(client);
-        if (backlogs == null) {
-            backlogs = new BacklogClient(uplink);
-            uplink.addListener(backlogs);
+    private void startProxy(ProxyServer<?, ?, ?, ?> proxy, ProxySettings settings) {
+        serverSockets.addAll(
+                proxy.startListening(settings.plaintext() ? environment.plainNetwork() : environment.network()));
+    }
+
+    private ProxyEnvironment getProxyEnvironment(
+            String protocolName, @Nullable ProxySettings settings, DialedOutstation outstation) {
+        if (settings == null) {
+            throw new InvalidInputException(
+                    "station '" + outstation.getSettings().station() + "' has a proxyAddress, which needs "
+                            + protocolName + ".proxy");
+        }
+        if (proxyServices == null) {
+            proxyServices = new ProxyServices(
+                    new ProxyClient(uplink, diagnoses, environment.random().nextLong()),
+                    new BacklogClient(uplink),
+                    ProxyMetrics.register(environment.registry()));
+            uplink.addListener(proxyServices.client());
+            uplink.addListener(proxyServices.backlogs());
         }
         return new ProxyEnvironment(
                 protocolName,
                 settings,
-                client,
-                backlogs,
-                ProxyMetrics.register(environment.registry()),
+                proxyServices.client(),
+                proxyServices.backlogs(),
+                proxyServices.metrics(),
                 environment.random());
     }
 

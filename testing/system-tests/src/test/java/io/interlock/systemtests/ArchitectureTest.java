@@ -175,7 +175,12 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "io.interlock.iec104..", "io.interlock.gateway.iec104", "io.interlock.gateway.proxy")
+                        "io.interlock.iec104..",
+                        "io.interlock.gateway.iec104",
+                        "io.interlock.gateway.proxy",
+                        "io.interlock.dnp3..",
+                        "io.interlock.gateway.dnp3",
+                        "io.interlock.gateway.dnp3proxy")
                 .check(CLASSES);
     }
 

@@ -70,6 +70,12 @@ public record ApplicationFragment(int control, int function, int indications, by
         return (indications & indication.getMask()) != 0;
     }
 
+    /** An authentication object is the first of its fragment. */
+    public boolean usesSecureAuthentication() {
+        return FunctionCode.isAuthentication(function)
+                || (objects.length > 0 && objects[0] == ObjectVariation.AUTHENTICATION_GROUP);
+    }
+
     private static int getHeaderBytes(int function) {
         return FunctionCode.isResponse(function) ? 4 : 2;
     }

@@ -36,7 +36,12 @@ public record ObjectQualifier(int code) {
         return getPrefixCode() > 0 && getPrefixCode() <= MAX_INDEX_PREFIX_CODE;
     }
 
-    boolean hasSizePrefix() {
+    /** Returns true if the objects are counted, and have no index. */
+    public boolean hasOnlyCount() {
+        return getPrefixCode() == 0 && getRangeCode() >= MIN_COUNT_CODE;
+    }
+
+    public boolean hasSizePrefix() {
         return getPrefixCode() > MAX_INDEX_PREFIX_CODE && getPrefixCode() <= MAX_SIZE_PREFIX_CODE;
     }
 

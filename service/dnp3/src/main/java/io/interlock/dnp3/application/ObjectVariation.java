@@ -68,6 +68,18 @@ public record ObjectVariation(int group, int variation) {
         return equals(RELAY_CONTROL) || (group == ANALOG_OUTPUT_GROUP && getBitCount() != UNKNOWN_SIZE);
     }
 
+    /** Returns true if {@link ObjectCodec} knows each object with which an outstation answers a read of this type. Variation 0 means any. */
+    public boolean isReadable() {
+        if (group == ATTRIBUTE_GROUP || (group >= MIN_STRING_GROUP && group <= MAX_STRING_GROUP)) {
+            return true;
+        }
+        if (group == CLASS_GROUP) {
+            return variation >= 1 && variation <= 4;
+        }
+        boolean isCommand = group == RELAY_CONTROL.group || group == ANALOG_OUTPUT_GROUP;
+        return !isCommand && new ObjectVariation(group, Math.max(variation, 1)).getBitCount() != UNKNOWN_SIZE;
+    }
+
     public boolean isEvent() {
         return EVENT_GROUPS.contains(group);
     }

@@ -9,7 +9,6 @@ import static io.interlock.dnp3.application.ApplicationFragment.UNSOLICITED;
 import io.interlock.core.InvalidInputException;
 import io.interlock.dnp3.application.ApplicationFragment;
 import io.interlock.dnp3.application.FunctionCode;
-import io.interlock.dnp3.application.ObjectVariation;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +81,7 @@ public final class MasterAssociation {
     }
 
     public Match receiveFragment(ApplicationFragment fragment) {
-        if (FunctionCode.isAuthentication(fragment.function())
-                || (fragment.objects().length > 0 && fragment.objects()[0] == ObjectVariation.AUTHENTICATION_GROUP)) {
+        if (fragment.usesSecureAuthentication()) {
             throw new InvalidInputException("the outstation uses Secure Authentication, which is not supported; "
                     + "disable it for this master, and use TLS");
         }

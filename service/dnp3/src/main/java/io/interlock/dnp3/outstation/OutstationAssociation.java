@@ -173,6 +173,10 @@ public final class OutstationAssociation {
         }
     }
 
+    public int getUnsolicitedClassMask() {
+        return unsolicitedClassMask;
+    }
+
     public boolean sendsUnsolicitedResponses() {
         return unsolicitedClassMask != 0;
     }

@@ -151,6 +151,9 @@ final class Dnp3CommandChannel implements CommandChannel, Dnp3Channel.ResponseLi
         if (isRejection && lastStep == Step.SELECT) {
             getAssociation().endSelection(this);
         }
+        if (scadaControl != null && (isRejection || lastStep != Step.SELECT)) {
+            scadaControl.responseListener().accept(fragment);
+        }
         connection.reportResponse(new CommandResponse(getCommandKey(), kind, isRejection, status));
     }
 

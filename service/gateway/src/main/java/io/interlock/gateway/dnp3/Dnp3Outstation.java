@@ -117,6 +117,7 @@ public record Dnp3Outstation(List<ConfiguredDnp3Station> stations) implements Di
         pair.requireEqual("readRanges", Dnp3Station::readsRanges);
         pair.requireEqual("timeZone", Dnp3Station::getZone);
         pair.requireEqual("shadow", Dnp3Station::isShadow);
+        pair.requireEqual("relayedFunctions", settings -> String.valueOf(settings.relayedFunctions()));
         pair.requireEqual("clockSync", Dnp3Station::setsClock);
     }
 }

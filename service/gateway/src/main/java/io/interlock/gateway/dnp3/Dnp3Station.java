@@ -4,6 +4,7 @@ import static io.interlock.core.Ranges.checkNumber;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.dnp3.link.DataLinkFrame;
 import io.interlock.dnp3.pointlist.Dnp3Point;
 import io.interlock.gateway.driver.StationProfile.EventQueue;
@@ -12,6 +13,7 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.transport.DialOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one DNP3 station, as docs/dnp3.md describes them. Null selects the default. */
@@ -38,9 +40,17 @@ public record Dnp3Station(
         @Nullable Integer confirmTimeoutMs,
         @Nullable Boolean readRanges,
         @Nullable Boolean halfDuplex,
-        @Nullable Boolean clockSync)
+        @Nullable Boolean clockSync,
+        @Nullable Set<Integer> relayedFunctions)
         implements StationSettings {
+    /** The cold and the warm restart. */
+    private static final Set<Integer> RELAYABLE_FUNCTIONS = Set.of(13, 14);
+
     public Dnp3Station {
+        if (relayedFunctions != null && !RELAYABLE_FUNCTIONS.containsAll(relayedFunctions)) {
+            throw new InvalidInputException("relayedFunctions is " + relayedFunctions
+                    + ", expected only 13 (cold restart) and 14 (warm restart)");
+        }
         StationSettings.checkConnection(address, proxyAddress, timeZone, eventQueue);
         StationSettings.checkTls(plaintext, minTlsVersion, certificate, cipherSuites);
         StationSettings.checkTimes(maxCommandDelayMs, maxCacheAgeMs, interrogationIntervalMs);
@@ -64,7 +74,7 @@ public record Dnp3Station(
         return requireNonNullElse(masterAddress, 1);
     }
 
-    int resolvePulseMs() {
+    public int resolvePulseMs() {
         return requireNonNullElse(pulseMs, 1_000);
     }
 
@@ -84,7 +94,12 @@ public record Dnp3Station(
         return requireNonNullElse(halfDuplex, false);
     }
 
+    public boolean relaysFunction(int function) {
+        return relayedFunctions != null && relayedFunctions.contains(function);
+    }
+
+    /** Behind a proxy, the SCADA gets the request for the time. */
     boolean setsClock() {
-        return requireNonNullElse(clockSync, true) && !isShadow();
+        return requireNonNullElse(clockSync, proxyAddress == null) && !isShadow();
     }
 }

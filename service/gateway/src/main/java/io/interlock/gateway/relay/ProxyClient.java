@@ -26,8 +26,6 @@ public final class ProxyClient implements LeaderChannel.Listener {
 
     private final LeaderChannel leader;
     private final DiagnosisReporter diagnoses;
-    private final String protocolName;
-    private final String user;
     private final Map<String, OpenRequest> requestsById = new LinkedHashMap<>();
 
     /** The latest releases of selects. No leader acknowledges them, and a repetition has no effect. */
@@ -40,21 +38,23 @@ public final class ProxyClient implements LeaderChannel.Listener {
 
     private record UncommittedRelay(RelayedCommand command, long sequence, long timeNs) {}
 
-    private record OpenRequest(String station, GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
+    /** The {@code user} of the proxies under {@code protocolName} in the gateway's configuration. */
+    public record Account(String protocolName, String user) {}
+
+    private record OpenRequest(
+            Account account, String station, GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
 
     /** {@code runId} must differ for each start of a gateway. */
-    public ProxyClient(
-            LeaderChannel leader, DiagnosisReporter diagnoses, String protocolName, String user, long runId) {
-        this.protocolName = protocolName;
+    public ProxyClient(LeaderChannel leader, DiagnosisReporter diagnoses, long runId) {
         this.runId = runId;
         this.leader = leader;
         this.diagnoses = diagnoses;
-        this.user = user;
     }
 
     /** Passes the decision, and then each state of its permit, to {@code listener} on another thread. Thread-safe. */
-    void submitCommand(String station, Request.ProxyCommand command, Consumer<ProxyResult> listener) {
-        OpenRequest request = new OpenRequest(station, new GatewayToReplica.ProxyRequest(user, command), listener);
+    void submitCommand(Account account, String station, Request.ProxyCommand command, Consumer<ProxyResult> listener) {
+        OpenRequest request =
+                new OpenRequest(account, station, new GatewayToReplica.ProxyRequest(account.user(), command), listener);
         leader.getLoop().execute(() -> {
             requestsById.put(command.requestId(), request);
             leader.sendToLeader(request.message());
@@ -146,8 +146,9 @@ public final class ProxyClient implements LeaderChannel.Listener {
                         request.station(),
                         result.rejection() == null
                                 ? null
-                                : "the SCADA's last command was rejected without a decision (" + protocolName
-                                        + ".proxy.user is '" + user + "'): " + result.rejection());
+                                : "the SCADA's last command was rejected without a decision ("
+                                        + request.account().protocolName() + ".proxy.user is '"
+                                        + request.account().user() + "'): " + result.rejection());
                 request.listener().accept(result);
             }
         }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 public record ProxyContext(
         EventLoop loop,
         ProxyClient client,
+        ProxyClient.Account account,
         ActivationAgent activation,
         ProxyMetrics metrics,
         Supplier<String> requestIdGenerator) {}

@@ -76,6 +76,7 @@ public abstract class ProxyServer<
         context = new ProxyContext(
                 outstation.loop(),
                 environment.client(),
+                new ProxyClient.Account(environment.protocolName(), settings.user()),
                 activation,
                 environment.metrics(),
                 () -> requestIdPrefix + requestCount.incrementAndGet());

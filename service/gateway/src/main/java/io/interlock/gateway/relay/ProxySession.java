@@ -43,8 +43,7 @@ public abstract class ProxySession<F extends RelayFrame, R extends RelayFrame> i
         this.connection = connection;
         this.channel = channel;
         this.stream = stream;
-        commands =
-                new SwitchCommands<>(proxy.loop(), proxy.client(), this, proxy.requestIdGenerator(), executedCommands);
+        commands = new SwitchCommands<>(proxy, this, executedCommands);
         arrivalClock = new ArrivalClock(channel.getStationClockMs());
         timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::onTimer);
     }

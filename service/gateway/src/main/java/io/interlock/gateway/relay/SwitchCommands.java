@@ -29,6 +29,7 @@ public final class SwitchCommands<F extends RelayFrame> {
 
     private final EventLoop loop;
     private final ProxyClient client;
+    private final ProxyClient.Account account;
     private final Responder<F> responder;
     private final Supplier<String> requestIdGenerator;
     private final ExecutedCommands<F> executedCommands;
@@ -91,17 +92,13 @@ public final class SwitchCommands<F extends RelayFrame> {
         }
     }
 
-    public SwitchCommands(
-            EventLoop loop,
-            ProxyClient client,
-            Responder<F> responder,
-            Supplier<String> requestIdGenerator,
-            ExecutedCommands<F> executedCommands) {
+    SwitchCommands(ProxyContext context, Responder<F> responder, ExecutedCommands<F> executedCommands) {
         this.executedCommands = executedCommands;
-        this.loop = loop;
-        this.client = client;
         this.responder = responder;
-        this.requestIdGenerator = requestIdGenerator;
+        loop = context.loop();
+        client = context.client();
+        account = context.account();
+        requestIdGenerator = context.requestIdGenerator();
     }
 
     /** Returns false if the caller must confirm it negatively. */
@@ -194,6 +191,7 @@ public final class SwitchCommands<F extends RelayFrame> {
         if (operation.unconfirmed.isEmpty()) {
             operation.timeout = loop.schedule(CONFIRMATION_TIMEOUT_NS, () -> endOperation(operation));
             client.submitCommand(
+                    account,
                     operation.request.station(),
                     operation.command,
                     result -> loop.execute(() -> acceptResult(operation, result)));

@@ -1,7 +1,5 @@
 package io.interlock.faultharness.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import io.interlock.client.ClusterFile;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.faultharness.recording.ScadaCommand;
@@ -14,9 +12,11 @@ import io.interlock.simulator.scada.ScadaSystem;
 import io.interlock.transport.NettyNetwork;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Sends commands through the SCADA proxies of a cluster with generated point lists, and records them. Thread-safe. */
 public final class ScadaClient implements AutoCloseable {
@@ -25,11 +25,22 @@ public final class ScadaClient implements AutoCloseable {
 
     public ScadaClient(Path clusterFile, Path modelFile, Path fieldDirectory, Recorder recorder) {
         this.recorder = recorder;
+        Map<String, Set<OutstationBehavior>> behaviorsByStation = new HashMap<>();
+        Set<String> dnp3Stations = new HashSet<>();
+        for (SimulatorConfiguration.HostedStation station : readStations(fieldDirectory.resolve("simulator.json"))) {
+            if (station.iec104() != null) {
+                behaviorsByStation.put(station.id(), station.iec104().behaviors());
+            } else if (station.dnp3() != null) {
+                behaviorsByStation.put(station.id(), station.dnp3().behaviors());
+                dnp3Stations.add(station.id());
+            }
+        }
         scada = new ScadaSystem(
                 ModelFiles.read(modelFile),
                 NettyNetwork.createPlain(),
                 Json.read(clusterFile, ClusterFile.class).listProxyAddresses(),
-                readBehaviors(fieldDirectory.resolve("simulator.json")),
+                behaviorsByStation,
+                dnp3Stations,
                 station -> asdu -> {});
     }
 
@@ -56,14 +67,9 @@ public final class ScadaClient implements AutoCloseable {
         scada.close();
     }
 
-    private static Map<String, Set<OutstationBehavior>> readBehaviors(Path simulatorFile) {
-        if (!Files.exists(simulatorFile)) {
-            return Map.of();
-        }
-        return Json.read(simulatorFile, SimulatorConfiguration.class).stations().stream()
-                .filter(station -> station.iec104() != null)
-                .collect(Collectors.toMap(
-                        SimulatorConfiguration.HostedStation::id,
-                        station -> requireNonNull(station.iec104()).behaviors()));
+    private static List<SimulatorConfiguration.HostedStation> readStations(Path simulatorFile) {
+        return Files.exists(simulatorFile)
+                ? Json.read(simulatorFile, SimulatorConfiguration.class).stations()
+                : List.of();
     }
 }

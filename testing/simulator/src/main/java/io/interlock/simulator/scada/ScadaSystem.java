@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.dnp3.pointlist.Dnp3PointList;
 import io.interlock.iec104.pointlist.PointList;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointListGenerator;
+import io.interlock.simulator.dnp3.Dnp3Behaviors;
 import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,9 +32,7 @@ public final class ScadaSystem implements AutoCloseable {
 
     private final List<NettyEventLoop> loops = new ArrayList<>();
     private final Map<String, ScadaMaster> mastersByStation = new LinkedHashMap<>();
-    private final Map<String, Control> controlsByDevice = new HashMap<>();
-
-    private record Control(ScadaMaster master, PointAddress point) {}
+    private final Map<String, ScadaMaster> mastersByDevice = new HashMap<>();
 
     /** Dials stations of default behavior. {@code listenerFactory} returns the consumer of a station's ASDUs. */
     public ScadaSystem(
@@ -40,29 +40,44 @@ public final class ScadaSystem implements AutoCloseable {
             Network network,
             Map<String, List<String>> addressesByStation,
             Function<String, Consumer<byte[]>> listenerFactory) {
-        this(model, network, addressesByStation, Map.of(), listenerFactory);
+        this(model, network, addressesByStation, Map.of(), Set.of(), listenerFactory);
     }
 
-    /** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. */
+    /** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. All but {@code dnp3Stations} use IEC 104. */
     public ScadaSystem(
             ModelDefinition model,
             Network network,
             Map<String, List<String>> addressesByStation,
             Map<String, Set<OutstationBehavior>> behaviorsByStation,
+            Set<String> dnp3Stations,
             Function<String, Consumer<byte[]>> listenerFactory) {
         PointList pointList = PointListGenerator.generatePointList(model);
-
+        Dnp3PointList dnp3PointList = Dnp3PointList.generate(model);
+        AtomicLong controlCount = new AtomicLong();
         addressesByStation.forEach((stationId, addresses) -> {
             if (mastersByStation.size() % STATIONS_PER_THREAD == 0) {
                 loops.add(new NettyEventLoop("scada-" + loops.size()));
             }
             Set<OutstationBehavior> behaviors = behaviorsByStation.getOrDefault(stationId, Set.of());
-            PointList.StationAddresses station =
-                    OutstationBehavior.adaptAddresses(pointList.getStation(stationId), behaviors);
-            ScadaMaster master = new ScadaMaster(
-                    loops.getLast(), network, addresses, station, behaviors, listenerFactory.apply(stationId));
+            ScadaMaster master = dnp3Stations.contains(stationId)
+                    ? new Dnp3ScadaMaster(
+                            loops.getLast(),
+                            network,
+                            addresses,
+                            stationId,
+                            Dnp3Behaviors.adaptPoints(dnp3PointList.getStation(stationId), behaviors),
+                            behaviors,
+                            controlCount)
+                    : new Iec104ScadaMaster(
+                            loops.getLast(),
+                            network,
+                            addresses,
+                            OutstationBehavior.adaptAddresses(pointList.getStation(stationId), behaviors),
+                            behaviors,
+                            listenerFactory.apply(stationId));
+            master.startDialing();
             mastersByStation.put(stationId, master);
-            station.points().forEach(point -> controlsByDevice.put(point.point(), new Control(master, point)));
+            master.getDevices().forEach(device -> mastersByDevice.put(device, master));
         });
     }
 
@@ -92,22 +107,25 @@ public final class ScadaSystem implements AutoCloseable {
     }
 
     public boolean hasDevice(String device) {
-        return controlsByDevice.containsKey(device);
+        return mastersByDevice.containsKey(device);
     }
 
     /** Returns whether the station of {@code device} was disconnected for its silence at any time since {@code startNs}. */
     public boolean hasOutageSince(String device, long startNs) {
-        return requireNonNull(controlsByDevice.get(device), device).master().hasOutageSince(startNs);
+        return getMaster(device).hasOutageSince(startNs);
     }
 
     public boolean requiresSelect(String device) {
-        return requireNonNull(controlsByDevice.get(device), device).master().requiresSelect();
+        return getMaster(device).requiresSelect();
     }
 
     public ScadaMaster.Responses sendCommand(
             ScadaMaster.Step step, String device, boolean isClose, boolean synchronize) {
-        Control control = requireNonNull(controlsByDevice.get(device), device);
-        return control.master().sendCommand(step, control.point(), isClose, synchronize);
+        return getMaster(device).sendCommand(step, device, isClose, synchronize);
+    }
+
+    private ScadaMaster getMaster(String device) {
+        return requireNonNull(mastersByDevice.get(device), device);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.state.InterlockState;
 import io.interlock.gateway.Gateway;
 import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.gateway.dnp3.Dnp3Configuration;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.owner.OwnerPath;
 import io.interlock.protocol.codec.Json;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 abstract class AbstractOutstationTest {
     static final String PROXY_USER = "carol";
+    static final String DNP3_ADDRESS = "rtu:20000";
     private static final String RTU_ADDRESS = "rtu:2404";
 
     final SimulatedWorld world = new SimulatedWorld(1);
@@ -58,6 +60,7 @@ abstract class AbstractOutstationTest {
     /** What the first quarantine lasts beyond {@link #maxCacheAgeMs}. */
     int startupDelayMs;
 
+    boolean usesDnp3;
     String allowedClient = "127.0.0.1";
     String proxyUser = PROXY_USER;
     String pointList = SingleMasterOutstation.POINT_LIST;
@@ -65,9 +68,12 @@ abstract class AbstractOutstationTest {
     @TempDir
     Path directory;
 
+    AbstractOutstationTest() {
+        group.addObserver(log);
+    }
+
     /** {@code settings} are JSON members of the station, in which GATEWAY stands for the gateway's id. */
     void startGateways(String settings) throws IOException {
-        group.addObserver(log);
         Files.writeString(directory.resolve("points.csv"), pointList);
         for (String id : List.of("g1", "g2")) {
             Files.writeString(directory.resolve(id + ".json"), """
@@ -76,7 +82,7 @@ abstract class AbstractOutstationTest {
                     """.formatted(
                             proxyUser,
                             allowedClient,
-                            RTU_ADDRESS,
+                            usesDnp3 ? DNP3_ADDRESS : RTU_ADDRESS,
                             maxCacheAgeMs,
                             settings.replace("GATEWAY", id).replace('\'', '"')));
             startGateway(id);
@@ -100,8 +106,8 @@ abstract class AbstractOutstationTest {
                         id + ":1",
                         replicas,
                         null,
-                        Json.read(directory.resolve(id + ".json"), Iec104Configuration.class),
-                        null,
+                        usesDnp3 ? null : Json.read(directory.resolve(id + ".json"), Iec104Configuration.class),
+                        usesDnp3 ? Json.read(directory.resolve(id + ".json"), Dnp3Configuration.class) : null,
                         null),
                 process,
                 process.createNetwork(new Identity(Identity.Role.GATEWAY, id)),

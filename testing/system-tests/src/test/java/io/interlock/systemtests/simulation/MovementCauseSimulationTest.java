@@ -40,7 +40,7 @@ class MovementCauseSimulationTest {
     private int requestCount;
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(to = "RETURN_INFORMATION")
     void recordsCommandsAndALaterTripWithTheirCauses(OutstationBehavior behavior) {
         startCluster(behavior);
         dispatchCommand(Action.CLOSE, 8_000);

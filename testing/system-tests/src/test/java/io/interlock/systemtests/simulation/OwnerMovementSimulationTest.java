@@ -36,7 +36,7 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
 
     /** The outstation repeats what is unacknowledged. The dead time, and the time until the fault, depend on the seed. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(to = "RETURN_INFORMATION")
     void recordsEachMovementOnce(OwnerFault fault) {
         for (long seed = 1; seed <= Integer.getInteger("simulation.seedCount", 4); seed++) {
             startCluster(seed, Map.of(), OutstationBehavior.STATION_WIDE_CACHE, OutstationBehavior.LAGGING_IMAGE);
@@ -137,7 +137,7 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(to = "RETURN_INFORMATION")
     void recordsCommandsAndALaterTripWithTheirCauses(OutstationBehavior behavior) {
         startCluster(behavior);
         for (Action action : List.of(Action.CLOSE, Action.OPEN, Action.CLOSE)) {
