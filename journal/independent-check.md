@@ -62,12 +62,21 @@ They were AMD EPYC virtual machines, from which the hypervisor took up to 29%. T
 
 **No promise on permits, reads or durability broke,** in 91,207 decisions and 18,665 commanded movements. `audit verify` gave the same hash and no mismatch on all five replicas.
 
-- **Events.** While no replica could commit, fresh IEC 104 stations had 21 openings, and all are in the journal. Four of them were only on a gateway's disk when it lost power.
+- **Events.** While no replica could commit, fresh IEC 104 stations had 21 openings, and all are in the journal. Four of them fell between the cut at 545 and the gateways' power loss.
   Station links lost 5 of 40 in those times, all at the last fault, where both gateways died with them (history-2). Of the openings around a gateway's power loss, 20 of 155 and 32 of 244 are missing, by an approximate match.
   At other times, no opening that a fresh station reported is missing, of 5,169.
-- **Time.** Outside the listed outages, 313 of the storm's 54,366 commands and dispatches took over 250 ms; the median was 28 ms and the p99 182. Of those, 270 followed an outage by at most 6 s.
-  The loss of a leader or a site delayed at most 4. After a start of all replicas, answers resumed in 6 to 9 s, so the target of 5 s was missed (known bug 26).
+- **Time.** Outside the listed outages, 313 of the storm's 54,366 commands and dispatches took over 250 ms; the median was 28 ms and the p99 182. Of those, 301 followed an outage by at most 8 s.
+  The loss of a leader or a site delayed at most 4. Answers resumed 5 to 7 s after all replicas were started, which is 3 to 4.5 s after their ports opened.
 - **Refusals.** Two decisions were undecided. 34 had a needless `ADDRESS_UNVERIFIED`; see the findings.
 - `NO_CRASH` had one violation that the procedure caused: the replicas were stopped for their audit while the last one was still exporting.
 - **With two of three voters down, the returned main site could not elect,** although three of five replicas ran. The manual says so.
+
+### With a log-only voter and DNP3
+
+**Questions.** Both are newer than that run, and both rely on syncs that one machine cannot test.
+
+1. If the centers are lost in turn, and only the voter's disk has the last decisions after its own power loss, does the other center get all of them?
+2. Does a DNP3 event that a gateway has confirmed survive that gateway's power loss?
+
+The same eight hosts answer them.
 
