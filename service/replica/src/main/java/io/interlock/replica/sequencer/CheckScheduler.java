@@ -206,6 +206,9 @@ final class CheckScheduler {
                     || (task.result instanceof CheckResult.Completed checked
                             && handler.logCheckedRequest(task.request, checked))) {
                 endTask(task);
+            } else if (task.result instanceof CheckResult.Unloggable) {
+                handler.decideExclusively(task.request);
+                endTask(task);
             } else if (task.result == null) {
                 queueLongCheck(task);
 

@@ -322,7 +322,7 @@ public final class Sequencer {
                 RequestedCommand.findCommand(state, request.submission().request());
         if (command == null && !CheckedTag.needsCheck(request.submission().request())) {
             decideRequest(request, decider -> decider.decideRequest(request.submission()));
-        } else if (state.getFormatLevel() < ConcurrentCheck.FORMAT_LEVEL) {
+        } else if (command == null && state.getFormatLevel() < ConcurrentCheck.FORMAT_LEVEL) {
             decideExclusively(request);
         } else {
             checks.addRequest(request, command == null ? CheckTask.NO_DEVICE : command.device());

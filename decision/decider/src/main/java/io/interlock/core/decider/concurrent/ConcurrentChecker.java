@@ -22,6 +22,10 @@ public final class ConcurrentChecker {
         if (CheckedTag.needsCheck(submission.request())) {
             return new CheckedTag(context, submission, Math.max(minLogTimeMs, context.getLogTimeMs()));
         }
+        if (context.getFormatLevel() < ConcurrentCheck.FORMAT_LEVEL) {
+            var unused = checkAlone(context, submission, minLogTimeMs);
+            return new CheckResult.Unloggable();
+        }
         RequestedCommand command = RequestedCommand.findCommand(context, submission.request());
         // A command that breaks its own rules must not become pending: other checks would count its dangerous worlds.
         if (command == null || command.permitId() == null) {
