@@ -84,6 +84,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Latency of the proof kernel in a cluster](storm-latency.md)
 - [Alarms, movements and shadow observations](supervision.md)
 - [Supply plans](supply-plans.md)
+- [Loading](loading.md)
 - [Switching orders](switching-orders.md)
 - [The tenfold restoration on separate machines](tenfold-restoration.md)
 - [Tenfold routine load](tenfold-routine.md)

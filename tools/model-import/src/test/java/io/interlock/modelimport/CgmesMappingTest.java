@@ -80,8 +80,9 @@ class CgmesMappingTest extends ImportTestBase {
     @ValueSource(strings = {"Fuse", "Jumper", "Cut", "ACLineSegment", "SeriesCompensator", "EquivalentBranch"})
     void keepsConductorWithoutElectricalParameters(String className) {
         document.addEquipment(className, "X", "a2", "b1");
+        Double reactanceOhm = List.of("Fuse", "Jumper", "Cut").contains(className) ? 0.0 : null;
         assertThat(importDocuments().model().getDefinition().lines())
-                .containsExactly(new Branch("X", null, List.of("a2", "b1")));
+                .containsExactly(new Branch("X", null, List.of("a2", "b1"), reactanceOhm, null, null));
     }
 
     @ParameterizedTest

@@ -8,7 +8,12 @@ import com.powsybl.iidm.network.Bus;
 import com.powsybl.iidm.network.Injection;
 import com.powsybl.iidm.network.Network;
 import com.powsybl.iidm.network.impl.NetworkFactoryImpl;
+import com.powsybl.iidm.serde.NetworkSerDe;
 import io.interlock.core.api.Reading;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.BranchEnd;
+import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
 import io.interlock.core.prover.topology.Coloring;
@@ -16,13 +21,18 @@ import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -88,6 +98,86 @@ class ConformityModelsTest extends ImportTestBase {
         assertThat(islands.values())
                 .containsExactlyInAnyOrderElementsOf(referenceIslands.values())
                 .hasSize(expectedIslandCount);
+    }
+
+    /** The reference values pass through PowSyBl's conversion and the IIDM reader, which share no code with the CGMES reader. */
+    @ParameterizedTest
+    @CsvSource({
+        "cgmes3-test-models/MiniGrid/.*, 15",
+        "cgmes3-test-models/Svedala/.*, 143",
+        "conformity/.*/MiniGrid/NodeBreaker/.*, 15"
+    })
+    void readsTheLoadingValuesThatPowsyblConverts(String resourcePattern, int expectedBranchCount) throws IOException {
+        ConformityModels.extractFiles(resourcePattern, directory);
+        ModelDefinition model = importPath(directory).model().getDefinition();
+        Path referenceFile = directory.resolve("reference.xiidm");
+        NetworkSerDe.write(convertWithPowsybl(), referenceFile);
+
+        Map<String, Double> values = listLoadingValues(model);
+        ModelImporter.Result reference = importPath(referenceFile);
+        Map<String, Double> expectedValues = listLoadingValues(reference.model().getDefinition());
+        // A converted motor counts as a source, and so has no active power.
+        getWarnedIds(reference, ImportWarning.INFEED_LOAD).forEach(values::remove);
+
+        Map<String, Double> firstVoltagesKv = listFirstVoltagesKv(model);
+        Map<String, Double> expectedFirstVoltagesKv =
+                listFirstVoltagesKv(reference.model().getDefinition());
+
+        assertThat(firstVoltagesKv).hasSize(expectedBranchCount);
+        assertThat(firstVoltagesKv.keySet())
+                .allSatisfy(id -> assertThat(values).containsKeys(id + " reactance 0", id + " rating 0"));
+        assertThat(expectedValues.keySet()).containsAll(values.keySet());
+        values.forEach((key, value) -> {
+            // Per unit values from different ends differ by the square of the rated ratio over the nominal one.
+            String id = key.split(" ", -1)[0];
+            boolean isFromOtherEnd = key.contains(" reactance ")
+                    && !Objects.equals(firstVoltagesKv.get(id), expectedFirstVoltagesKv.get(id));
+            assertThat(value)
+                    .as(key)
+                    .isCloseTo(expectedValues.get(key), Offset.offset(Math.abs(value) * (isFromOtherEnd ? 0.2 : 1e-6)));
+        });
+    }
+
+    private static Map<String, Double> listFirstVoltagesKv(ModelDefinition model) {
+        Map<String, Double> voltagesKvByNode = listVoltagesKv(model);
+        return streamBranches(model)
+                .collect(Collectors.toMap(
+                        Branch::id,
+                        branch -> voltagesKvByNode.get(branch.nodes().getFirst())));
+    }
+
+    private static Map<String, Double> listVoltagesKv(ModelDefinition model) {
+        return model.nodes().stream().collect(Collectors.toMap(Node::id, Node::nominalKv));
+    }
+
+    private static Stream<Branch> streamBranches(ModelDefinition model) {
+        return Stream.concat(model.lines().stream(), model.transformers().stream());
+    }
+
+    /** Reactances are per unit, and ends are numbered by their voltage, because the readers may order a transformer's ends differently. */
+    private static Map<String, Double> listLoadingValues(ModelDefinition model) {
+        Map<String, Double> values = new TreeMap<>();
+        Map<String, Double> voltagesKvByNode = listVoltagesKv(model);
+        streamBranches(model).forEach(branch -> {
+            List<BranchEnd> ends = Objects.requireNonNullElse(
+                    branch.ends(), List.of(new BranchEnd(branch.reactanceOhm(), branch.ratingMw())));
+            List<Double> voltagesKv =
+                    branch.nodes().stream().map(voltagesKvByNode::get).toList();
+            for (int index = 0; index < ends.size(); index++) {
+                int rank = ends.size() == 1
+                        ? 0
+                        : voltagesKv.stream().sorted().toList().indexOf(voltagesKv.get(index));
+                Double reactanceOhm = ends.get(index).reactanceOhm();
+                values.put(
+                        branch.id() + " reactance " + rank,
+                        reactanceOhm == null ? null : reactanceOhm / Math.pow(voltagesKv.getFirst(), 2));
+                values.put(branch.id() + " rating " + rank, ends.get(index).ratingMw());
+            }
+        });
+        model.loads().forEach(load -> values.put(load.id(), load.activePowerMw()));
+        model.sources().forEach(source -> values.put(source.id(), source.maxPowerMw()));
+        values.values().removeIf(Objects::isNull);
+        return values;
     }
 
     /** Returns the bus of a busbar, source or load, or null for other or disconnected equipment. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.BranchEnd;
 import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.core.model.ModelDefinition.Switch;
@@ -11,6 +12,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.modelimport.assembly.ImportWarning;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +55,13 @@ class IidmImportTest extends ImportTestBase {
         assertThat(result.model().getDefinition().stations())
                 .containsExactly(new Station("A", "Ashby"), new Station("B", null));
         assertThat(result.model().getDefinition().transformers())
-                .containsExactly(new Branch("T", null, List.of("B132#4", "B132#5", "B132#6")));
+                .containsExactly(new Branch(
+                        "T",
+                        null,
+                        List.of("B132#4", "B132#5", "B132#6"),
+                        null,
+                        null,
+                        Collections.nCopies(3, new BranchEnd(1.0, null))));
     }
 
     @Test

@@ -22,6 +22,9 @@ public record ModelDefinition(
     /** No grid has a higher voltage, so a greater {@code nominalKv} was given in volts. */
     public static final int MAX_NOMINAL_KV = 1500;
 
+    /** No equipment has a higher power, so a greater one was given in kilowatts or watts. */
+    public static final int MAX_POWER_MW = 100_000;
+
     /** Rejects nominal voltages in volts. Compiling does not, because a stored model must always open. */
     public ModelDefinition requireKilovolts() {
         for (Node node : nodes) {
@@ -97,8 +100,26 @@ public record ModelDefinition(
         }
     }
 
-    /** A line or a transformer with two or more ends. */
-    public record Branch(String id, @Nullable String name, List<String> nodes) {}
+    /**
+     * A line or a transformer with two or more ends. Reactances refer to the voltage of the first node.
+     *
+     * @param ends for a branch with more than two nodes, the leg of each in its star equivalent
+     */
+    public record Branch(
+            String id,
+            @Nullable String name,
+            List<String> nodes,
+            @SinceLevel(5) @Nullable Double reactanceOhm,
+            @SinceLevel(5) @Nullable Double ratingMw,
+            @SinceLevel(5) @Nullable List<BranchEnd> ends) {
+        public Branch(String id, @Nullable String name, List<String> nodes) {
+            this(id, name, nodes, null, null, null);
+        }
+    }
+
+    /** One leg of a star equivalent. */
+    public record BranchEnd(
+            @Nullable Double reactanceOhm, @Nullable Double ratingMw) {}
 
     /**
      * An infeed. Sources with the same {@code externalNetwork} are synchronous.
@@ -112,7 +133,18 @@ public record ModelDefinition(
             @Nullable String externalNetwork,
 
             @SinceLevel(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            boolean gridFollowing) {
+            boolean gridFollowing,
+
+            @SinceLevel(5) @Nullable Double maxPowerMw) {
+        public Source(
+                String id,
+                @Nullable String name,
+                String node,
+                @Nullable String externalNetwork,
+                boolean gridFollowing) {
+            this(id, name, node, externalNetwork, gridFollowing, null);
+        }
+
         public Source(String id, @Nullable String name, String node, @Nullable String externalNetwork) {
             this(id, name, node, externalNetwork, false);
         }
@@ -129,7 +161,14 @@ public record ModelDefinition(
             String node,
 
             @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            boolean shunt) {
+            boolean shunt,
+
+            @SinceLevel(5) @Nullable Double activePowerMw,
+            @SinceLevel(5) @Nullable Integer priority) {
+        public Load(String id, @Nullable String name, String node, boolean shunt) {
+            this(id, name, node, shunt, null, null);
+        }
+
         public Load(String id, @Nullable String name, String node) {
             this(id, name, node, false);
         }

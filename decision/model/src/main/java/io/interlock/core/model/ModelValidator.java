@@ -2,6 +2,7 @@ package io.interlock.core.model;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.BranchEnd;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Source;
@@ -92,6 +93,41 @@ final class ModelValidator {
             if (new HashSet<>(branch.nodes()).size() < 2) {
                 addError(element, "nodes must list at least 2 distinct nodes");
             }
+            checkLoadingValues(element, branch);
+        }
+    }
+
+    private void checkLoadingValues(Element element, Branch branch) {
+        int nodeCount = branch.nodes().size();
+        List<BranchEnd> ends = branch.ends();
+        if (nodeCount > 2 && (branch.reactanceOhm() != null || branch.ratingMw() != null)) {
+            addError(
+                    element,
+                    "it has " + nodeCount + " nodes, so give reactanceOhm and ratingMw in ends, for each node");
+        } else if (ends != null && nodeCount <= 2) {
+            addError(element, "ends requires more than 2 nodes; give reactanceOhm and ratingMw directly");
+        } else if (ends != null && ends.size() != nodeCount) {
+            addError(
+                    element,
+                    "ends has " + ends.size() + " entries; expected one for each of the " + nodeCount + " nodes");
+        }
+        for (BranchEnd end : ends == null ? List.of(new BranchEnd(branch.reactanceOhm(), branch.ratingMw())) : ends) {
+            if (end.reactanceOhm() != null && !Double.isFinite(end.reactanceOhm())) {
+                addError(element, "reactanceOhm must be a finite number, but is " + end.reactanceOhm());
+            }
+            checkPower(element, "ratingMw", end.ratingMw(), 0);
+            if (end.ratingMw() != null && end.ratingMw() == 0) {
+                addError(element, "ratingMw is 0; omit it for a branch without a rating");
+            }
+        }
+    }
+
+    private void checkPower(Element element, String field, @Nullable Double powerMw, int minMw) {
+        if (powerMw != null && !(powerMw >= minMw && powerMw <= ModelDefinition.MAX_POWER_MW)) {
+            addError(
+                    element,
+                    field + " must be from " + minMw + " to " + ModelDefinition.MAX_POWER_MW + " megawatts, but is "
+                            + powerMw);
         }
     }
 
@@ -100,6 +136,7 @@ final class ModelValidator {
         for (Source source : definition.sources()) {
             Element element = checkIdentity("source", source.id(), source.name(), sourceIds);
             checkReference(element, "node", source.node(), nodeIds);
+            checkPower(element, "maxPowerMw", source.maxPowerMw(), 0);
             if (source.externalNetwork() != null && source.externalNetwork().isBlank()) {
                 // A blank name would declare unrelated sources synchronous.
                 addError(element, "externalNetwork is blank; name the network or omit the field");
@@ -112,7 +149,9 @@ final class ModelValidator {
         }
         Set<String> loadIds = new HashSet<>();
         for (Load load : definition.loads()) {
-            checkReference(checkIdentity("load", load.id(), load.name(), loadIds), "node", load.node(), nodeIds);
+            Element element = checkIdentity("load", load.id(), load.name(), loadIds);
+            checkReference(element, "node", load.node(), nodeIds);
+            checkPower(element, "activePowerMw", load.activePowerMw(), -ModelDefinition.MAX_POWER_MW);
         }
         for (VoltageSensor sensor : definition.voltageSensors()) {
             Element element = checkIdentity("voltage sensor", sensor.id(), sensor.name(), pointIds);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.BranchEnd;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Source;
@@ -33,6 +34,38 @@ class GridModelTest {
                         "source 'G': externalNetwork is blank",
                         "load 'D': node 'x' is not defined",
                         "voltage sensor 'Q1': duplicate id");
+    }
+
+    @Test
+    void rejectsLoadingValuesInAnotherUnitOrForOtherEnds() {
+        List<String> twoNodes = List.of("a", "b");
+        List<String> threeNodes = List.of("a", "b", "c");
+        List<BranchEnd> twoEnds = List.of(new BranchEnd(1.0, null), new BranchEnd(Double.NaN, 0.0));
+        ModelDefinition definition = new ModelDefinition(
+                1,
+                List.of(new Station("A", null)),
+                threeNodes.stream().map(id -> new Node(id, null, "A", 132)).toList(),
+                List.of(),
+                List.of(
+                        new Branch("L1", null, twoNodes, -3.0, 200_000.0, null),
+                        new Branch("L2", null, twoNodes, null, null, twoEnds),
+                        new Branch("L3", null, threeNodes, 1.0, null, null)),
+                List.of(new Branch("T", null, threeNodes, null, null, twoEnds)),
+                List.of(new Source("G", null, "a", null, false, -1.0)),
+                List.of(new Load("D", null, "a", false, 2e6, null)),
+                List.of());
+
+        assertThatThrownBy(() -> GridModel.compile(definition))
+                .hasMessageContainingAll(
+                        "line 'L1': ratingMw must be from 0 to 100000 megawatts, but is 200000.0",
+                        "line 'L2': ends requires more than 2 nodes",
+                        "line 'L3': it has 3 nodes, so give reactanceOhm and ratingMw in ends",
+                        "transformer 'T': ends has 2 entries; expected one for each of the 3 nodes",
+                        "transformer 'T': reactanceOhm must be a finite number",
+                        "transformer 'T': ratingMw is 0",
+                        "source 'G': maxPowerMw must be from 0",
+                        "load 'D': activePowerMw must be from -100000")
+                .hasMessageNotContaining("'L1': reactanceOhm");
     }
 
     @Test

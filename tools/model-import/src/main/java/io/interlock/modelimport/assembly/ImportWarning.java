@@ -16,7 +16,9 @@ public enum ImportWarning {
             "These equivalent injections were omitted, because two modeling authorities reach their boundary point."),
     KIND_UNCONFIRMED("These switches may be earthing switches, and cannot be closed until an overlay sets their kind."),
     OVERLAY_ROW_UNMATCHED("These rows match no element to which their setting applies, and had no effect."),
-    VOLTS_CONVERTED("Nominal voltages were converted from volts to kilovolts."),
+    VOLTS_CONVERTED(
+            "Nominal voltages were converted from volts to kilovolts. Powers were omitted, because their unit is not known."),
+    LOADING_VALUE_INVALID("These reactances, limits or powers are invalid, so their equipment got none."),
     PHASE_VOLTAGE("These sensors measure against earth, so their threshold is divided by the square root of 3."),
     MEASUREMENT_SKIPPED(
             "Voltage measurements of an unknown type, of a neutral or without a terminal were skipped; add_sensor in an overlay adds one."),

@@ -82,12 +82,21 @@ public final class ModelAssembler {
             case LOAD_BREAK_SWITCH -> emitSwitch(item, SwitchKind.LOAD_BREAK_SWITCH, nodes);
             case DISCONNECTOR -> emitSwitch(item, SwitchKind.DISCONNECTOR, nodes);
             case EARTHING_SWITCH -> emitSwitch(item, SwitchKind.EARTHING_SWITCH, nodes);
-            case LINE -> model.addLine(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
-            case TRANSFORMER -> model.addTransformer(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
+            case LINE -> model.addLine(createBranch(item, nodes));
+            case TRANSFORMER -> model.addTransformer(createBranch(item, nodes));
             case SOURCE -> emitSource(item, nodes);
             case LOAD, SHUNT -> {
                 boolean isCustomer = network.isEnabled(Setting.CUSTOMER, item, item.role() == EquipmentRole.LOAD);
-                emitAtEachNode(item, nodes, (id, node) -> model.addLoad(new Load(id, item.name(), node, !isCustomer)));
+                emitAtEachNode(
+                        item,
+                        nodes,
+                        (id, node) -> model.addLoad(new Load(
+                                id,
+                                item.name(),
+                                node,
+                                !isCustomer,
+                                network.getLoadingData().findActivePowerMw(id),
+                                null)));
             }
             case VOLTAGE_SENSOR -> {
                 boolean isPhaseToEarth = network.isEnabled(
@@ -97,6 +106,10 @@ public final class ModelAssembler {
             }
             case BUSBAR, CONNECTION, EARTH, PART_OF_LINE, DC_LINK, REPLACED_BY_NEIGHBOR, REMOVED -> {}
         }
+    }
+
+    private Branch createBranch(Equipment item, List<Node> nodes) {
+        return network.getLoadingData().createBranch(item, ensureTwoEnds(item, nodes), nodesById);
     }
 
     private void emitSource(Equipment item, List<Node> nodes) {
@@ -125,7 +138,13 @@ public final class ModelAssembler {
         emitAtEachNode(
                 item,
                 nodes,
-                (id, node) -> model.addSource(new Source(id, item.name(), node, externalNetwork, isFollowing)));
+                (id, node) -> model.addSource(new Source(
+                        id,
+                        item.name(),
+                        node,
+                        externalNetwork,
+                        isFollowing,
+                        network.getLoadingData().findMaxPowerMw(id))));
     }
 
     /** A converter or a shunt may have a second terminal. {@code emitter} receives an element id and a node id. */

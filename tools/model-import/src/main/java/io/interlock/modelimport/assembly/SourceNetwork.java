@@ -45,6 +45,7 @@ public final class SourceNetwork {
     private final Set<String> jointNodes = new HashSet<>();
     private final Map<String, String> linesByEquipment = new HashMap<>();
     private final Map<String, Integer> recloseTimesMsById = new HashMap<>();
+    private final LoadingData loadingData = new LoadingData();
     private final Overlay overlay;
     private int errorCount;
 
@@ -56,6 +57,10 @@ public final class SourceNetwork {
     public static InvalidInputException createBusBranchError(String evidence) {
         return new InvalidInputException("this is a bus-branch model: " + evidence
                 + ". Interlocking needs every breaker and disconnector, so export the network in node-breaker form");
+    }
+
+    public LoadingData getLoadingData() {
+        return loadingData;
     }
 
     public void addStation(Station station) {

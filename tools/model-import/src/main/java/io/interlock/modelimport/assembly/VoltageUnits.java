@@ -27,6 +27,7 @@ final class VoltageUnits {
                     "the nominal voltage " + voltages.last() + " must be in volts, but " + voltages.first()
                             + " may be in volts or kilovolts. Pass --volts if all are in volts; otherwise correct the export");
         }
+        network.getLoadingData().removePowers();
         voltages.forEach(voltage -> network.addWarning(ImportWarning.VOLTS_CONVERTED, voltage + " V"));
         voltagesByNode.forEach((node, voltage) ->
                 network.setLocation(node, new Location(network.getLocation(node).station(), voltage / 1000)));

@@ -31,7 +31,7 @@ public final class CgmesReader {
             "is not defined; include all EQ files and the boundary set (EQ_BD) in the input";
 
     /** Switch classes without a drive, which stations do not normally report. */
-    private static final Set<String> LINK_CLASSES = Set.of("Fuse", "Jumper", "Cut");
+    static final Set<String> LINK_CLASSES = Set.of("Fuse", "Jumper", "Cut");
 
     /** Active powers in the load sign convention: a negative value flows from the equipment into the network. */
     private static final List<CimProperty> LOAD_POWERS =
@@ -62,7 +62,9 @@ public final class CgmesReader {
                     + documents.get(index).name());
             dataset.readDocument(documents.get(index));
         }
-        new CgmesReader(dataset, target).addObjects();
+        CgmesReader reader = new CgmesReader(dataset, target);
+        reader.addObjects();
+        CgmesLoadingReader.readValues(dataset, reader::getTerminals, target);
         WindAndSolarFinder.markSources(dataset, target);
         BoundaryResolver.resolveBoundaries(dataset, target);
     }

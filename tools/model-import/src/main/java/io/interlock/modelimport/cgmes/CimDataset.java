@@ -20,7 +20,7 @@ final class CimDataset {
     private static final int PROPERTY_DEPTH = 3;
     private static final List<String> ID_PREFIXES = List.of("urn:uuid:", "_");
 
-    /** The most numerous classes without topology. Skipping them only saves memory. */
+    /** The most numerous classes that the import does not use. Skipping them only saves memory. */
     private static final Set<String> SKIPPED_CLASSES = Set.of(
             "FullModel",
             "DiagramObject",
@@ -30,9 +30,7 @@ final class CimDataset {
             "SvVoltage",
             "SvStatus",
             "SvSwitch",
-            "CurrentLimit",
             "VoltageLimit",
-            "OperationalLimitSet",
             "TopologicalNode");
 
     private final Map<String, CimObject> objectsById = new LinkedHashMap<>();
@@ -123,6 +121,9 @@ final class CimDataset {
         if (!storedValue.equals(value) && property == CimProperty.CONNECTION_UNIT) {
             // A further unit may be a battery, so the connection's kind is unclear.
             object.replaceValue(property, "");
+        } else if (!storedValue.equals(value) && property.isOnlyForLoading()) {
+            // That is no valid number or reference.
+            object.replaceValue(property, storedValue + "' and '" + value);
         } else if (!storedValue.equals(value) && property != CimProperty.NAME && property != CimProperty.DESCRIPTION) {
             throw cursor.createError(object.getLabel() + ": " + property.getLocalName() + " is both '" + storedValue
                     + "' and '" + value + "'; import one version of each profile");

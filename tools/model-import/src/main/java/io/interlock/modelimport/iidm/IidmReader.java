@@ -125,6 +125,7 @@ public final class IidmReader {
     }
 
     private void addObject(Identifiable<?> object) {
+        IidmLoadingReader.readValues(object, target.getLoadingData());
         switch (object.getType()) {
             case NETWORK, VOLTAGE_LEVEL, AREA, OVERLOAD_MANAGEMENT_SYSTEM, DC_NODE, DC_BUS -> {}
             case SUBSTATION -> target.addStation(new Station(object.getId(), findName(object)));

@@ -63,11 +63,14 @@ final class ElementComparator<T> {
                         .addField("name", Source::name)
                         .addField("node", Source::node)
                         .addField("externalNetwork", Source::externalNetwork)
-                        .addField("gridFollowing", Source::gridFollowing),
+                        .addField("gridFollowing", Source::gridFollowing)
+                        .addField("maxPowerMw", Source::maxPowerMw),
                 new ElementComparator<>("load", ModelDefinition::loads, Load::id)
                         .addField("name", Load::name)
                         .addField("node", Load::node)
-                        .addField("shunt", Load::shunt),
+                        .addField("shunt", Load::shunt)
+                        .addField("activePowerMw", Load::activePowerMw)
+                        .addField("priority", Load::priority),
                 new ElementComparator<>("sensor", ModelDefinition::voltageSensors, VoltageSensor::id)
                         .addField("name", VoltageSensor::name)
                         .addField("node", VoltageSensor::node)
@@ -81,7 +84,10 @@ final class ElementComparator<T> {
             String elementType, Function<ModelDefinition, List<Branch>> accessor) {
         return new ElementComparator<>(elementType, accessor, Branch::id)
                 .addField("name", Branch::name)
-                .addField("nodes", branch -> new TreeSet<>(branch.nodes()));
+                .addField("nodes", branch -> new TreeSet<>(branch.nodes()))
+                .addField("reactanceOhm", Branch::reactanceOhm)
+                .addField("ratingMw", Branch::ratingMw)
+                .addField("ends", Branch::ends);
     }
 
     private ElementComparator<T> addField(String name, FieldAccessor<T> accessor) {
