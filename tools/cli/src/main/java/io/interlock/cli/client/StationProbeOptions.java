@@ -6,10 +6,11 @@ import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.StationLink;
 import io.interlock.gateway.GatewayConfiguration;
-import io.interlock.gateway.iec104.Outstation;
+import io.interlock.gateway.driver.DialedOutstation;
 import io.interlock.transport.Identity;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
+import io.interlock.transport.Network;
 import io.interlock.transport.TlsFiles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments of {@code stations probe}, and the probe that they describe. */
 final class StationProbeOptions {
-    @Parameters(paramLabel = "STATION", description = "The id of an IEC 104 station in that configuration.")
+    @Parameters(paramLabel = "STATION", description = "The id of an IEC 104 or DNP3 station in that configuration.")
     private String station;
 
     @Option(
@@ -45,7 +46,7 @@ final class StationProbeOptions {
 
     /** The probe would take events that the gateway then lacks, without a gap in its stream. */
     void requireNoGateway(Session session) {
-        Outstation outstation = findOutstation(readConfiguration());
+        DialedOutstation outstation = findOutstation(readConfiguration());
         for (StationLink link : session.listLinks().join()) {
             if (outstation.listStationIds().contains(link.station())
                     && !link.gateways().isEmpty()) {
@@ -61,7 +62,7 @@ final class StationProbeOptions {
             throw new InvalidInputException("--wait is " + waitSeconds + ", expected a positive number");
         }
         GatewayConfiguration configuration = readConfiguration();
-        Outstation outstation = findOutstation(configuration);
+        DialedOutstation outstation = findOutstation(configuration);
         NettyNetwork network = outstation.getSettings().plaintext()
                 ? NettyNetwork.createPlain()
                 : NettyNetwork.createWithTls(TlsFiles.locate(
@@ -83,7 +84,9 @@ final class StationProbeOptions {
         if (report.maxCacheAgeMs() != null) {
             settings.add("\"maxCacheAgeMs\": " + report.maxCacheAgeMs());
         }
-        settings.add("\"mirrorsOriginator\": " + report.mirrorsOriginator());
+        if (report.mirrorsOriginator() != null) {
+            settings.add("\"mirrorsOriginator\": " + report.mirrorsOriginator());
+        }
         return Stream.concat(
                 report.findings().stream(),
                 Stream.of(
@@ -97,12 +100,16 @@ final class StationProbeOptions {
         return GatewayConfiguration.readFile(configurationFile);
     }
 
-    private Outstation findOutstation(GatewayConfiguration configuration) {
-        return Stream.ofNullable(configuration.iec104())
-                .flatMap(iec104 -> iec104.loadOutstations(NettyNetwork.createPlain()::resolveAddresses).stream())
+    private DialedOutstation findOutstation(GatewayConfiguration configuration) {
+        Network network = NettyNetwork.createPlain();
+        return Stream.<DialedOutstation>concat(
+                        Stream.ofNullable(configuration.iec104())
+                                .flatMap(iec104 -> iec104.loadOutstations(network::resolveAddresses).stream()),
+                        Stream.ofNullable(configuration.dnp3())
+                                .flatMap(dnp3 -> dnp3.loadOutstations(network::resolveAddresses).stream()))
                 .filter(outstation -> outstation.listStationIds().contains(station))
                 .findFirst()
-                .orElseThrow(() ->
-                        new InvalidInputException(configurationFile + " has no IEC 104 station '" + station + "'"));
+                .orElseThrow(() -> new InvalidInputException(
+                        configurationFile + " has no IEC 104 or DNP3 station '" + station + "'"));
     }
 }

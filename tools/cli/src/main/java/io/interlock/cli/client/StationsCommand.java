@@ -70,7 +70,7 @@ public final class StationsCommand extends ClientCommand {
     @Command(
             name = "probe",
             description =
-                    "Measure eventQueue, maxCacheAgeMs and mirrorsOriginator of an IEC 104 station that no gateway serves. It sends no command.")
+                    "Measure eventQueue, maxCacheAgeMs and mirrorsOriginator of an IEC 104 or DNP3 station that no gateway serves. It sends no command.")
     int probeStation(@Mixin StationProbeOptions options) {
         int exitCode = options.hasNoCluster
                 ? ExitCode.OK

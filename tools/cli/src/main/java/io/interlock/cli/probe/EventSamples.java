@@ -2,31 +2,33 @@ package io.interlock.cli.probe;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.interlock.gateway.iec104.ConfiguredStation;
-import io.interlock.gateway.iec104.ValueDecoder;
 import io.interlock.gateway.stream.RawValue;
-import io.interlock.iec104.asdu.Asdu;
-import io.interlock.iec104.asdu.Cause;
-import io.interlock.iec104.asdu.InformationObject;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of listed switches that one connection of a {@link ProfileProbe} has received as events, and how long replies lagged. */
 final class EventSamples {
-    private final Map<Contact, PointAddress> pointsByContact = new HashMap<>();
-    private final Map<Contact, Integer> valuesByContact = new HashMap<>();
-    private final Map<Contact, Sample> openSamplesByContact = new HashMap<>();
+
+    private final Map<Object, Integer> valuesByContact = new HashMap<>();
+    private final Map<Object, Sample> openSamplesByContact = new HashMap<>();
     private final List<SwitchEvent> events = new ArrayList<>();
     private final List<Sample> samples = new ArrayList<>();
     private final int maxSampleCount;
     private boolean hasSkippedChange;
 
-    private record Contact(int commonAddress, int address) {}
+    /**
+     * A {@link RawValue} of one contact of a switch.
+     *
+     * @param contact equal for all values of that contact
+     * @param event null in a reply, and otherwise equal for all copies of one event
+     */
+    record ContactValue(
+            Object contact, int rawValue, @Nullable Object event) {}
 
-    record SwitchEvent(int commonAddress, InformationObject object, long arrivalNs) {}
+    record SwitchEvent(ContactValue value, long arrivalNs) {}
 
     private static final class Sample {
         final int value;
@@ -41,31 +43,17 @@ final class EventSamples {
         }
     }
 
-    EventSamples(ConfiguredStation station, int maxSampleCount) {
+    EventSamples(int maxSampleCount) {
         this.maxSampleCount = maxSampleCount;
-        for (PointAddress point : station.points()) {
-            if (point.type().isSwitch()) {
-                point.listMonitoredAddresses()
-                        .forEach(address -> pointsByContact.put(new Contact(point.commonAddress(), address), point));
-            }
-        }
     }
 
     /** {@code pollSendNs} is the send time of the connection's latest poll. */
-    void recordAsdu(Asdu asdu, long pollSendNs, long nowNs) {
-        for (InformationObject object : asdu.objects()) {
-            Contact contact = new Contact(asdu.commonAddress(), object.address());
-            PointAddress point = pointsByContact.get(contact);
-            if (point == null || !point.type().isReportedAs(asdu.type())) {
-                continue;
-            }
-            int value = ValueDecoder.decodeValue(point, asdu.type(), object);
-            if (Cause.isInterrogated(asdu.cause())) {
-                valuesByContact.putIfAbsent(contact, value);
-                recordReply(contact, value, pollSendNs);
-            } else if (Cause.isEvent(asdu.cause()) && asdu.cause() != Cause.CYCLIC) {
-                recordEvent(contact, object, value, nowNs);
-            }
+    void recordValue(ContactValue value, long pollSendNs, long nowNs) {
+        if (value.event() == null) {
+            valuesByContact.putIfAbsent(value.contact(), value.rawValue());
+            recordReply(value.contact(), value.rawValue(), pollSendNs);
+        } else {
+            recordEvent(value, nowNs);
         }
     }
 
@@ -76,8 +64,7 @@ final class EventSamples {
     /** Returns true if an equal event arrived within {@code maxOffsetNs} of {@code event}. Without a time tag, only that identifies it. */
     boolean hasCopy(SwitchEvent event, long maxOffsetNs) {
         return events.stream()
-                .anyMatch(other -> other.commonAddress() == event.commonAddress()
-                        && other.object().equals(event.object())
+                .anyMatch(other -> other.value().equals(event.value())
                         && Math.abs(other.arrivalNs() - event.arrivalNs()) <= maxOffsetNs);
     }
 
@@ -105,12 +92,14 @@ final class EventSamples {
     }
 
     /** An event that repeats the value says nothing about the cache. */
-    private void recordEvent(Contact contact, InformationObject object, int value, long nowNs) {
+    private void recordEvent(ContactValue event, long nowNs) {
+        Object contact = event.contact();
+        int value = event.rawValue();
         Integer previousValue = valuesByContact.put(contact, value);
         if (previousValue != null && previousValue == value) {
             return;
         }
-        events.add(new SwitchEvent(contact.commonAddress(), object, nowNs));
+        events.add(new SwitchEvent(event, nowNs));
         Sample skipped = openSamplesByContact.remove(contact);
         hasSkippedChange |= skipped != null && skipped.isContradicted;
         boolean isEndPosition = value == RawValue.toPosition(true) || value == RawValue.toPosition(false);
@@ -120,7 +109,7 @@ final class EventSamples {
         }
     }
 
-    private void recordReply(Contact contact, int value, long pollSendNs) {
+    private void recordReply(Object contact, int value, long pollSendNs) {
         Sample sample = openSamplesByContact.get(contact);
         if (sample != null && pollSendNs - sample.arrivalNs >= 0) {
             sample.lagNs = pollSendNs - sample.arrivalNs;

@@ -13,7 +13,7 @@ public record ProbeReport(
         String station,
         @Nullable EventQueue eventQueue,
         @Nullable Long maxCacheAgeMs,
-        boolean mirrorsOriginator,
+        @Nullable Boolean mirrorsOriginator,
         List<String> findings) {
     public boolean isComplete() {
         return eventQueue != null && maxCacheAgeMs != null;

@@ -4,18 +4,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.gateway.dnp3.ConfiguredDnp3Station;
+import io.interlock.gateway.dnp3.Dnp3Outstation;
+import io.interlock.gateway.driver.DialedOutstation;
+import io.interlock.gateway.driver.DialedStation;
+import io.interlock.gateway.driver.PointLayout;
 import io.interlock.gateway.driver.StationProfile;
 import io.interlock.gateway.driver.StationProfile.EventQueue;
 import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.Outstation;
-import io.interlock.iec104.link.LinkLayer;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,9 +46,9 @@ public final class ProfileProbe {
 
     private final EventLoop loop;
     private final Network network;
-    private final Outstation outstation;
-    private final ConfiguredStation station;
-    private final List<Integer> commonAddresses;
+    private final DialedOutstation outstation;
+    private final DialedStation station;
+    private final List<Integer> pollGroups;
     private final long timeoutNs;
     private final Consumer<String> promptListener;
     private final List<ProbeConnection> connections = new ArrayList<>();
@@ -58,7 +62,7 @@ public final class ProfileProbe {
     public ProfileProbe(
             EventLoop loop,
             Network network,
-            Outstation outstation,
+            DialedOutstation outstation,
             String stationId,
             Duration timeout,
             Consumer<String> promptListener) {
@@ -68,12 +72,12 @@ public final class ProfileProbe {
         this.promptListener = promptListener;
         timeoutNs = timeout.toNanos();
         station = outstation.stations().get(outstation.listStationIds().indexOf(stationId));
-        commonAddresses = station.points().stream()
-                .filter(point -> point.type().isSwitch())
-                .map(PointAddress::commonAddress)
+        pollGroups = station.createLayout().points().stream()
+                .filter(point -> !point.isSensor())
+                .map(PointLayout.Point::pollGroup)
                 .distinct()
                 .toList();
-        if (commonAddresses.isEmpty()) {
+        if (pollGroups.isEmpty()) {
             throw new InvalidInputException("station '" + stationId + "' has no switch in the point list");
         }
     }
@@ -100,7 +104,11 @@ public final class ProfileProbe {
                         station.getId(),
                         eventQueue,
                         maxCacheAgeMs,
-                        connections.stream().allMatch(ProbeConnection::mirrorsOriginator),
+                        connections.stream()
+                                .map(ProbeConnection::mirrorsOriginator)
+                                .filter(Objects::nonNull)
+                                .reduce(Boolean::logicalAnd)
+                                .orElse(null),
                         List.copyOf(findings)))
                 .whenComplete((report, failure) ->
                         connections.forEach(connection -> connection.close("the probe has ended")));
@@ -204,21 +212,23 @@ public final class ProfileProbe {
     }
 
     private ProbeConnection openConnection() {
-        ProbeConnection connection = new ProbeConnection(loop, outstation, station.settings());
+        ProbeConnection connection = outstation instanceof Dnp3Outstation dnp3
+                ? new Dnp3ProbeConnection(loop, dnp3, (ConfiguredDnp3Station) station)
+                : new Iec104ProbeConnection(loop, (Outstation) outstation, (ConfiguredStation) station);
         connections.add(connection);
         network.connect(
                 loop,
                 station.settings().address(),
                 new Identity(Identity.Role.STATION, station.getId()),
-                LinkLayer.FRAMING,
+                connection.getFraming(),
                 connection);
         return connection;
     }
 
     private EventSamples collectEvents(ProbeConnection connection) {
-        EventSamples samples = new EventSamples(station, CHANGE_COUNT);
+        EventSamples samples = new EventSamples(CHANGE_COUNT);
         connection.setValueListener(
-                asdu -> samples.recordAsdu(asdu, connection.getLastPollSendNs(), loop.getMonotonicTimeNs()));
+                value -> samples.recordValue(value, connection.getLastPollSendNs(), loop.getMonotonicTimeNs()));
         return samples;
     }
 
@@ -232,11 +242,10 @@ public final class ProfileProbe {
 
     private CompletableFuture<Boolean> pollStation(ProbeConnection connection) {
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
-        for (int commonAddress : commonAddresses) {
-            int originatorAddress = 1 + pollCount++ % 255;
-            result = result.thenCompose(isAnswered -> isAnswered
-                    ? connection.sendPoll(commonAddress, originatorAddress)
-                    : CompletableFuture.completedFuture(false));
+        for (int pollGroup : pollGroups) {
+            int pollNumber = pollCount++;
+            result = result.thenCompose(isAnswered ->
+                    isAnswered ? connection.sendPoll(pollGroup, pollNumber) : CompletableFuture.completedFuture(false));
         }
         return result;
     }

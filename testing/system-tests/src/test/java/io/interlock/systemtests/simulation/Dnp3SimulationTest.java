@@ -1,0 +1,130 @@
+package io.interlock.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.cli.probe.ProbeReport;
+import io.interlock.cli.probe.ProfileProbe;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.model.Action;
+import io.interlock.gateway.driver.StationProfile.EventQueue;
+import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.simulator.rtu.OutstationBehavior;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import io.interlock.transport.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Station A is the simulator's DNP3 RTU. */
+class Dnp3SimulationTest extends AbstractOwnerTest {
+    private Iec104Field field;
+
+    @Test
+    void stationThatLagsThreeSecondsIsUnknown() {
+        startDnp3Cluster(OutstationBehavior.EXCLUSIVE_QUEUE);
+        cluster.impairStation("A", false, 3_000);
+        cluster.runForMs(2_200);
+        for (int step = 0; step < 200; step++) {
+            cluster.runForMs(100);
+            assertThat(isFresh()).isFalse();
+        }
+        cluster.impairStation("A", false, 0);
+        assertThat(waitUntil(this::isFresh)).isLessThan(5_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXCLUSIVE_QUEUE, 0, 500",
+        "SINGLE_SOCKET, 0, 2000",
+        "QUEUE_PER_CONNECTION, 0, 500",
+        "SHARED_QUEUE, 13500, 14500"
+    })
+    void takeoverRecordsTheTripThatTheOwnerHasNotRead(OutstationBehavior queue, long minUnknownMs, long maxUnknownMs) {
+        startDnp3Cluster(queue);
+        String standby = getStandby();
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.OPEN);
+        cluster.moveDevice(BREAKER, ControlMessages.Indication.CLOSED);
+        cluster.getGatewayProcess(getOwner()).kill();
+
+        waitUntil(() -> getOwner().equals(standby));
+
+        assertThat(waitUntil(this::isFresh)).isBetween(minUnknownMs, maxUnknownMs);
+        assertThat(describeMovements(BREAKER)).containsExactly("OPEN UNCOMMANDED EVENT", "CLOSE UNCOMMANDED EVENT");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "EXCLUSIVE_QUEUE",
+                "DIRECT_EXECUTE",
+                "MIXED_POINT_TYPES",
+                "UNSOLICITED_EVENTS",
+                "CONFIRMED_RESPONSES",
+                "UNTIMED_EVENTS",
+                "CACHED_REPLIES"
+            })
+    void commandedOpeningIsNoTrip(OutstationBehavior behavior) {
+        startDnp3Cluster(behavior);
+
+        for (Action action : List.of(Action.CLOSE, Action.OPEN)) {
+            assertThat(submitCommand("A.SPARE", action, true).outcome()).isEqualTo(Outcome.DISPATCHED);
+            cluster.runForMs(3_000);
+        }
+
+        assertThat(describeMovements("A.SPARE")).containsExactly("CLOSE PERMIT EVENT", "OPEN PERMIT EVENT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXCLUSIVE_QUEUE, EXCLUSIVE, 0",
+        "SINGLE_SOCKET, EXCLUSIVE, 0",
+        "QUEUE_PER_CONNECTION, PER_CONNECTION, 0",
+        "SHARED_QUEUE, SHARED, 0",
+        "STATION_WIDE_CACHE, EXCLUSIVE, 10000"
+    })
+    void probeFindsTheProfile(OutstationBehavior behavior, EventQueue queue, long maxCacheAgeMs) {
+        startDnp3Cluster(behavior);
+        List.of("g1", "g2")
+                .forEach(gateway -> cluster.getGatewayProcess(gateway).kill());
+        SimulatedProcess process = cluster.world.startProcess("probe");
+        Network network = process.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"));
+        CompletableFuture<ProbeReport> report = new ProfileProbe(
+                        process,
+                        network,
+                        field.createDnp3Configuration()
+                                .loadOutstations(network::resolveAddresses)
+                                .getFirst(),
+                        "A",
+                        Duration.ofSeconds(150),
+                        prompt -> {})
+                .measureProfile();
+
+        for (int count = 0; !report.isDone(); count++) {
+            cluster.runForMs(10_000);
+            cluster.moveDevice(
+                    BREAKER, count % 2 == 0 ? ControlMessages.Indication.OPEN : ControlMessages.Indication.CLOSED);
+        }
+
+        assertThat(report.join())
+                .as("%s", report.join())
+                .returns(queue, ProbeReport::eventQueue)
+                .returns(maxCacheAgeMs, ProbeReport::maxCacheAgeMs)
+                .returns(null, ProbeReport::mirrorsOriginator);
+    }
+
+    private void startDnp3Cluster(OutstationBehavior behavior) {
+        field = Iec104Field.createDnp3(Map.of("A", Set.of(behavior)), directory.resolve("points.csv"));
+        cluster = new SimulatedCluster(1, 3, RuleModes.DEFAULTS, field);
+        cluster.waitUntilHealthy();
+        cluster.runForMs(10_000);
+        waitUntil(this::isFresh);
+    }
+}
