@@ -18,6 +18,7 @@ final class JvmOptions {
      * Pauses stay short because the young generation is small and its survivors, mostly log entries, are copied only
      * twice. Huge pages save CPU time, and let the kernel close the sockets of a killed leader sooner. Unloading
      * classes and compiled code took 10 to 50 ms of each remark pause, and a service loads no class that it could unload.
+     * Without that unloading, G1 makes a full collection whenever the classes outgrow MetaspaceSize, so it holds them all.
      */
     private static final String COLLECTOR_OPTIONS = """
             -XX:+UseG1GC
@@ -27,6 +28,7 @@ final class JvmOptions {
             -XX:GCTimeRatio=4
             -XX:+ExplicitGCInvokesConcurrent
             -XX:-ClassUnloadingWithConcurrentMark
+            -XX:MetaspaceSize=256m
             -XX:+UseTransparentHugePages
             """;
 

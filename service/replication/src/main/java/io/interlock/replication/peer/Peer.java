@@ -143,14 +143,15 @@ public final class Peer {
     }
 
     /**
-     * Records that another replica has lost this peer as its leader. This one then waits only half as long again as it has,
+     * Records that another replica has lost this peer as its leader. This one then waits only a little longer,
      * even if its own timeout is longer because it has just started, or has been slow to read its input.
      */
     public void recordSuspicion() {
         TakeoverState takeover = state.takeover();
         if (takeover != null && !takeover.isWarmingUp() && idleFastTicks >= Ticks.MIN_SILENCE_FAST_TICKS / 2) {
             secondedTimeoutFastTicks = Math.min(
-                    secondedTimeoutFastTicks, Math.max(Ticks.MIN_SECONDED_SILENCE_FAST_TICKS, idleFastTicks * 3 / 2));
+                    secondedTimeoutFastTicks,
+                    Math.max(Ticks.MIN_SECONDED_SILENCE_FAST_TICKS, idleFastTicks + Ticks.SECONDING_DELAY_FAST_TICKS));
         }
     }
 

@@ -1,6 +1,8 @@
 package io.interlock.replication.peer;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Detects a silent peer within a fraction of {@code leaderTimeoutMs}, from its keepalives. The timeout backs off to cover
@@ -10,10 +12,18 @@ import java.util.Arrays;
 final class SilenceDetector {
     private static final int MAX_MISSED_TICK_EXCESS = Ticks.MAX_SILENCE_FAST_TICKS + Ticks.MIN_SILENCE_FAST_TICKS;
 
+    /** A peer that has not made up for its gaps within this time is slow, which is a failure. */
+    private static final int MAX_DISTURBANCE_TICKS = 4 * Ticks.MAX_SILENCE_FAST_TICKS;
+
     /** By length, the end of the last gap that was at least that long. */
     private final long[] lastGapEndTicks = new long[Ticks.MAX_SILENCE_FAST_TICKS];
 
     private final long[] previousGapEndTicks = new long[Ticks.MAX_SILENCE_FAST_TICKS];
+
+    /** The gaps since {@link #missedTickExcess} was last 0. They raise the timeout only once it is 0 again. */
+    private final List<Gap> pendingGaps = new ArrayList<>();
+
+    private long disturbanceTicks;
     private long tickCount;
     private long observationEndTick;
 
@@ -22,6 +32,8 @@ final class SilenceDetector {
 
     private boolean isMostlySilent;
     private int silentTicks;
+
+    private record Gap(int lengthTicks, long endTick) {}
 
     SilenceDetector() {
         restartObservation();
@@ -44,17 +56,28 @@ final class SilenceDetector {
                 && tickCount >= observationEndTick
                 && (isMostlySilent || missedTickExcess >= computeTimeoutTicks() + Ticks.MIN_SILENCE_FAST_TICKS);
         silentTicks++;
+        disturbanceTicks = missedTickExcess == 0 ? 0 : disturbanceTicks + 1;
+        if (missedTickExcess == 0) {
+            pendingGaps.forEach(this::recordGap);
+        }
+        if (missedTickExcess == 0 || disturbanceTicks > MAX_DISTURBANCE_TICKS) {
+            pendingGaps.clear();
+        }
     }
 
     /** A gap that even the longest timeout would not have covered is a failure, and does not raise the timeout. */
     void onInput() {
-        if (silentTicks < Ticks.MAX_SILENCE_FAST_TICKS) {
-            for (int gapTicks = 1; gapTicks <= silentTicks; gapTicks++) {
-                previousGapEndTicks[gapTicks] = lastGapEndTicks[gapTicks];
-                lastGapEndTicks[gapTicks] = tickCount;
-            }
+        if (silentTicks > 1 && silentTicks < Ticks.MAX_SILENCE_FAST_TICKS) {
+            pendingGaps.add(new Gap(silentTicks, tickCount));
         }
         silentTicks = 0;
+    }
+
+    private void recordGap(Gap gap) {
+        for (int gapTicks = 1; gapTicks <= gap.lengthTicks(); gapTicks++) {
+            previousGapEndTicks[gapTicks] = lastGapEndTicks[gapTicks];
+            lastGapEndTicks[gapTicks] = gap.endTick();
+        }
     }
 
     boolean isSilent() {

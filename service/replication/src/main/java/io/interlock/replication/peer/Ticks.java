@@ -24,6 +24,9 @@ public final class Ticks {
     /** The least silence after which a follower seconds the suspicion of another. It exceeds the heartbeat interval. */
     public static final int MIN_SECONDED_SILENCE_FAST_TICKS = 9;
 
+    /** How long it waits for the leader after the other's pre-vote request. */
+    public static final int SECONDING_DELAY_FAST_TICKS = 3;
+
     /** How long a gap between the keepalives of a peer raises the timeout for its silence. */
     public static final int GAP_WINDOW_FAST_TICKS = 30_000;
 

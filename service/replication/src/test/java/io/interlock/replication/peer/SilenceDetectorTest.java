@@ -35,6 +35,19 @@ class SilenceDetectorTest {
         assertThat(measureTimeoutTicks()).isEqualTo(Ticks.MIN_SILENCE_FAST_TICKS);
     }
 
+    @Test
+    void doesNotBackOffAfterAPeriodOfSlowness() {
+        receiveKeepalives(Ticks.GAP_OBSERVATION_FAST_TICKS);
+
+        for (int count = 0; count < 20; count++) {
+            receiveAfterGap(14);
+            receiveKeepalives(1);
+        }
+        receiveKeepalives(100);
+
+        assertThat(measureTimeoutTicks()).isEqualTo(Ticks.MIN_SILENCE_FAST_TICKS);
+    }
+
     private void receiveKeepalives(int count) {
         for (int i = 0; i < count; i++) {
             receiveAfterGap(1);
