@@ -104,6 +104,7 @@ public final class LocalCluster implements AutoCloseable {
         // A new directory exists only now, because bad input must create nothing.
         lock.acquireLock();
         deleteClusterFile();
+        options.directory.resolve(NetworkConditionsFile.FILE_NAME).toFile().delete();
         field = new SimulatedField(directory, deployment, model);
         Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings, dialedStations);
         if (options.siteRoundTripMs > 0) {

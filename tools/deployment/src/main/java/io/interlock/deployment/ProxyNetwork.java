@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loopback TCP proxies between named processes. Each direction between two processes can be delayed. A very long
@@ -171,7 +174,7 @@ public final class ProxyNetwork implements AutoCloseable {
         return delayNs - (System.nanoTime() - chunk.readNs());
     }
 
-    private static int getSite(String processName) {
+    public static int getSite(String processName) {
         return Integer.parseInt(processName.replaceAll("\\D", "")) % SITE_COUNT;
     }
 
@@ -191,11 +194,34 @@ public final class ProxyNetwork implements AutoCloseable {
 
     /** Separates the site of {@code process} from the other sites, and from the clients even if they are there. */
     public void isolateSite(String process) {
+        directions.stream()
+                .filter(direction -> leavesSite(direction, process))
+                .forEach(direction -> delaysMs.put(direction, BLOCKED_MS));
+    }
+
+    /** Replaces all delays and isolations. Links that stay delayed deliver nothing meanwhile. */
+    void replaceDelays(Map<String, Integer> delayMsByProcess, @Nullable String isolatedProcess) {
+        for (Direction direction : directions) {
+            long delayMs = (long) delayMsByProcess.getOrDefault(direction.sender(), 0)
+                    + delayMsByProcess.getOrDefault(direction.receiver(), 0);
+            delaysMs.put(
+                    direction,
+                    isolatedProcess != null && leavesSite(direction, isolatedProcess) ? BLOCKED_MS : delayMs);
+        }
+    }
+
+    /** Returns the sorted names of the processes that have a proxied link. */
+    Set<String> listProcesses() {
+        return directions.stream()
+                .map(Direction::sender)
+                .filter(name -> !name.equals(ProxiedLinks.CLIENT_NAME))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static boolean leavesSite(Direction direction, String process) {
         Predicate<String> isInside =
                 name -> getSite(name) == getSite(process) && !name.equals(ProxiedLinks.CLIENT_NAME);
-        directions.stream()
-                .filter(direction -> isInside.test(direction.sender()) != isInside.test(direction.receiver()))
-                .forEach(direction -> delaysMs.put(direction, BLOCKED_MS));
+        return isInside.test(direction.sender()) != isInside.test(direction.receiver());
     }
 
     /** Sets the share of the packets between sites that are lost, in each direction. */

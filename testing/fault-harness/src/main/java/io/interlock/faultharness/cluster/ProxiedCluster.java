@@ -200,6 +200,10 @@ public final class ProxiedCluster implements AutoCloseable {
         network.setDelay(senders, receivers, delayMs);
     }
 
+    public boolean shareSite(String firstName, String secondName) {
+        return ProxyNetwork.getSite(firstName) == ProxyNetwork.getSite(secondName);
+    }
+
     public void isolateSite(String processName) {
         network.isolateSite(processName);
     }

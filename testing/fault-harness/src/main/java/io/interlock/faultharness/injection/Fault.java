@@ -48,7 +48,9 @@ public enum Fault {
     ISOLATE_SITE(context -> new NetworkFaults(context).isolateSite()),
     LOSE_PACKETS(context -> new NetworkFaults(context).losePackets()),
     DELAY_LEADER(context -> new NetworkFaults(context).delayLeader()),
-    STALL_REPLICAS(context -> new ProcessFaults(context).stallReplicas());
+    STALL_REPLICAS(context -> new ProcessFaults(context).stallReplicas()),
+    KILL_SUCCESSOR(context -> new ProcessFaults(context).killSuccessiveLeaders()),
+    LOSE_SITE(context -> new ProcessFaults(context).loseSite());
 
     /** The faults that need only the simulator's control API. */
     public static final List<Fault> STATION_FAULTS =
@@ -67,7 +69,9 @@ public enum Fault {
             ROLLED_BACK_DISK,
             CORRUPT_LOG,
             CORRUPT_ARCHIVE,
-            BAD_DISK_SEQUENCE);
+            BAD_DISK_SEQUENCE,
+            KILL_SUCCESSOR,
+            LOSE_SITE);
 
     /** The partitions among replicas, the losses of a majority, and overload: the faults that may delay an answer. */
     static final Set<Fault> DELAYING_FAULTS = Set.of(
@@ -83,6 +87,7 @@ public enum Fault {
             ONE_WAY_LEADER,
             ONE_WAY_FOLLOWER,
             BAD_DISK_SEQUENCE,
+            LOSE_SITE,
             COMBINED,
             OVERLOAD);
 

@@ -9,8 +9,11 @@ import io.interlock.faultharness.cluster.ServiceProcess;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Timing;
 import io.interlock.faultharness.workload.WorkloadContext;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -46,6 +49,58 @@ record ProcessFaults(FaultContext context) {
             Timing.sleepMs(context.random().nextInt(MAX_STALL_GAP_MS));
         }
         return STALL_COUNT + " times for " + STALL_MS + " ms";
+    }
+
+    /** Kills each new leader as soon as it is known, until a bare majority is left. */
+    String killSuccessiveLeaders() {
+        List<String> names = new ArrayList<>();
+        while (names.size() < context.listMembers().size() / 2) {
+            context.waitUntil(
+                    "a new leader",
+                    () -> findLiveLeader(names).filter(names::add).isPresent());
+            context.getProcess(names.getLast()).kill();
+        }
+        context.holdFault();
+        context.startProcesses(names);
+        return names.toString();
+    }
+
+    private Optional<String> findLiveLeader(List<String> killedNames) {
+        ServiceClient client = context.shared().client();
+        return client.listReplicas().stream()
+                .filter(name -> !killedNames.contains(name))
+                .filter(name -> client.getStatus(name).path("role").asText().equals("LEADER"))
+                .findFirst();
+    }
+
+    /** Kills the replicas at the site of r1. If they are two, a survivor restarts after their demotion, and service must resume. */
+    String loseSite() {
+        ServiceClient client = context.shared().client();
+        List<String> names = client.listReplicas().stream()
+                .filter(name -> context.getCluster().shareSite(name, "r1"))
+                .limit(context.listMembers().size() / 2)
+                .toList();
+        WorkloadContext.runConcurrently(names, name -> context.getProcess(name).kill());
+        String survivor = context.pickElement(client.listReplicas().stream()
+                .filter(name -> !names.contains(name))
+                .toList());
+        if (names.size() == 2) {
+            context.waitUntil(
+                    names + " are demoted",
+                    () -> Collections.frequency(
+                                    client.getStatus(survivor).path("members").findValuesAsText("isVoter"), "false")
+                            == 2);
+            // A permit is committed after the second demotion.
+            context.waitUntil("a command is permitted", context.workload()::probeService);
+            context.getProcess(survivor).terminate();
+            context.startProcesses(List.of(survivor));
+            context.waitUntil(survivor + " is ready", () -> context.isReady(survivor));
+            context.waitUntil("a command is permitted without " + names, context.workload()::probeService);
+        } else {
+            context.holdFault();
+        }
+        context.startProcesses(names);
+        return names + (names.size() == 2 ? ", then " + survivor : "");
     }
 
     String restartLeader() {

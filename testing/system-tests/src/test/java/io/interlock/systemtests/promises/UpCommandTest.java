@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +130,23 @@ class UpCommandTest {
 
         assertThat(sendRequest("GET", 0, "/v1/points/A.Q8", "operator1", "").getText("/verified"))
                 .isEqualTo("true");
+    }
+
+    @Test
+    void cutsASiteOffWhileTheNetworkFileSaysSo() throws IOException {
+        startCluster("--site-round-trip-ms", 2);
+        Path file = clusterDirectory.resolve("network.json");
+        Supplier<Boolean> isR3Ready = () -> sendRequest("GET", 0, "/v1/status", "operator1", "")
+                .parseJson()
+                .at("/members/2/isReady")
+                .asBoolean();
+        waitUntil(isR3Ready, isReady -> isReady);
+
+        Files.writeString(file, "{\"isolatedSiteOf\": \"r3\"}");
+        waitUntil(isR3Ready, isReady -> !isReady);
+
+        Files.delete(file);
+        waitUntil(isR3Ready, isReady -> isReady);
     }
 
     @Test

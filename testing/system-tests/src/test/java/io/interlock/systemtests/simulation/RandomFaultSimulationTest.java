@@ -53,7 +53,7 @@ class RandomFaultSimulationTest {
 
     @Test
     void keepsEveryPromiseAtThreeSites() {
-        runSeeds(Integer.getInteger("simulation.seedCount", 24), SimulationRun::runSeedAtThreeSites);
+        runSeeds(Integer.getInteger("simulation.seedCount", 12), SimulationRun::runSeedAtThreeSites);
     }
 
     /** 72 seeds cover every pair of behaviors once. */

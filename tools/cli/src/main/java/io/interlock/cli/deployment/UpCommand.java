@@ -5,6 +5,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.client.ClusterFile;
 import io.interlock.deployment.DialedProtocol;
 import io.interlock.deployment.LocalCluster;
+import io.interlock.deployment.NetworkConditionsFile;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,6 +16,8 @@ import picocli.CommandLine.Option;
 @AutoService(Subcommand.class)
 @Command(name = "up", description = "Run a cluster and a simulated field on this machine until interrupted.")
 public final class UpCommand implements Subcommand {
+    private static final long CONDITIONS_POLL_INTERVAL_MS = 50;
+
     @Option(names = "--model", required = true, paramLabel = "FILE", description = "Network model.")
     Path modelFile;
 
@@ -69,13 +72,17 @@ public final class UpCommand implements Subcommand {
                 .withScadaProxy(hasScadaProxy)
                 .withShadow(isShadow)
                 .withManualField(isManualField))) {
+            NetworkConditionsFile conditions =
+                    new NetworkConditionsFile(directory, running.getNetwork(), System.out::println);
             System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
             System.out.println("Console and API: "
                     + String.join(" ", running.getClusterFile().getReplicaUrls()));
             System.out.println((hasScadaProxy ? "Tokens and proxy addresses: " : "Tokens: ")
                     + directory.resolve(ClusterFile.FILE_NAME));
-            Thread.currentThread().join();
+            while (true) {
+                conditions.applyChanges();
+                Thread.sleep(CONDITIONS_POLL_INTERVAL_MS);
+            }
         }
-        return 0;
     }
 }
