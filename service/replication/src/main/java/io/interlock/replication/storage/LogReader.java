@@ -8,6 +8,7 @@ import io.interlock.replication.model.Snapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * last frame is a torn write, and any other invalid frame is corruption.
  */
 final class LogReader {
+    private static final byte[] ZEROS = new byte[4 << 10];
+
     private final Snapshot snapshot;
     private final List<Segment> segments = new ArrayList<>();
     private final Deque<Entry> entries = new ArrayDeque<>();
@@ -68,13 +71,27 @@ final class LogReader {
             replayRecords(new Decoder(file, offset + Frames.HEADER_BYTES, length));
             offset += Frames.HEADER_BYTES + length;
         }
-        for (int laterOffset = offset + 1; laterOffset < file.length; laterOffset++) {
+        for (int laterOffset = skipZeros(file, offset + 1);
+                laterOffset < file.length;
+                laterOffset = skipZeros(file, laterOffset + 1)) {
             if (Frames.findBodyLength(file, laterOffset, salt) >= 0) {
                 throw new CorruptDataException(
                         Segment.formatName(number) + " has an invalid checksum at offset " + offset);
             }
         }
         segments.add(new Segment(number, offset, highestIndexInSegment));
+    }
+
+    /** Returns the first offset from {@code startOffset} that can start a frame. Most of a segment is unused. */
+    private static int skipZeros(byte[] file, int startOffset) {
+        for (int offset = startOffset; offset < file.length; offset += ZEROS.length) {
+            int length = Math.min(ZEROS.length, file.length - offset);
+            int mismatchIndex = Arrays.mismatch(file, offset, offset + length, ZEROS, 0, length);
+            if (mismatchIndex >= 0) {
+                return offset + mismatchIndex;
+            }
+        }
+        return file.length;
     }
 
     private HardState readHeader(long number, byte[] file) throws IOException {

@@ -25,6 +25,7 @@ public final class LogWriter implements Closeable {
 
     private HardState hardState;
     private WritableFile currentFile;
+    private int currentCapacityBytes;
     private @Nullable WritableFile spareFile;
     private boolean isClosed;
 
@@ -40,15 +41,18 @@ public final class LogWriter implements Closeable {
                 lastFile.sync();
             }
         }
-        currentFile = createSpareFile();
+        // A whole segment would delay the start by 16 syncs.
+        currentCapacityBytes = Math.min(storage.getSegmentBytes(), WritableFile.BACKGROUND_CHUNK_BYTES);
+        currentFile = createSpareFile(currentCapacityBytes);
         startSegment();
     }
 
     /** Writes and syncs {@code batch}. After a failure the content of the disk is unknown, so never retry. */
     public synchronized void writeBatch(WriteBatch batch) throws IOException {
-        if (spareFile != null && segments.getLast().lengthBytes() + batch.getEntryBytes() > storage.getSegmentBytes()) {
+        if (spareFile != null && segments.getLast().lengthBytes() + batch.getEntryBytes() > currentCapacityBytes) {
             currentFile.close();
             currentFile = spareFile;
+            currentCapacityBytes = storage.getSegmentBytes();
             spareFile = null;
             startSegment();
         }
@@ -66,13 +70,13 @@ public final class LogWriter implements Closeable {
 
     /** Returns whether {@link #prepareSpareSegment} should run. Without a spare, the current segment just grows. */
     synchronized boolean needsSpareSegment() {
-        return !isClosed && spareFile == null && segments.getLast().lengthBytes() > storage.getSegmentBytes() / 2;
+        return !isClosed && spareFile == null && segments.getLast().lengthBytes() > currentCapacityBytes / 2;
     }
 
     void prepareSpareSegment() throws IOException {
         synchronized (maintenanceLock) {
             if (needsSpareSegment()) {
-                WritableFile file = createSpareFile();
+                WritableFile file = createSpareFile(storage.getSegmentBytes());
                 synchronized (this) {
                     spareFile = file;
                 }
@@ -108,10 +112,10 @@ public final class LogWriter implements Closeable {
         return isObsolete ? segments.removeFirst() : null;
     }
 
-    private WritableFile createSpareFile() throws IOException {
+    private WritableFile createSpareFile(int capacityBytes) throws IOException {
         storage.deleteFile(SPARE_NAME);
         try (WritableFile file = storage.openFile(SPARE_NAME)) {
-            file.writeInSyncedChunks(new byte[storage.getSegmentBytes()]);
+            file.writeInSyncedChunks(new byte[capacityBytes]);
         }
         return storage.openFile(SPARE_NAME);
     }
