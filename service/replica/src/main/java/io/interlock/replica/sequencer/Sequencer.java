@@ -479,7 +479,9 @@ public final class Sequencer {
             if (!isPassRequested.getAndSet(true)) {
                 context.getLoop().execute(() -> {
                     isPassRequested.set(false);
-                    schedulePass();
+                    if (!isPassScheduled) {
+                        runPass();
+                    }
                 });
             }
         }

@@ -20,6 +20,8 @@ public final class StateWorkers {
     private final ContextPool contexts;
     private final AtomicInteger urgentTaskCount = new AtomicInteger();
 
+    private volatile Worker lastFreedWorker;
+
     private record Worker(Executor thread, AtomicInteger pendingTaskCount) {}
 
     /** Creates one worker for each of {@code threads}, which must each run their tasks in order, one at a time. */
@@ -27,6 +29,7 @@ public final class StateWorkers {
         workers = threads.stream()
                 .map(thread -> new Worker(thread, new AtomicInteger()))
                 .toList();
+        lastFreedWorker = workers.getFirst();
         contexts = new ContextPool(models);
     }
 
@@ -65,12 +68,18 @@ public final class StateWorkers {
     }
 
     private synchronized void submitTask(Runnable task, Runnable onEnd) {
-        Worker worker = Collections.min(
-                workers, Comparator.comparingInt(each -> each.pendingTaskCount().get()));
+        // A worker that submits its next task needs no wake-up, and still has its context in its core's caches.
+        Worker preferred = lastFreedWorker;
+        Worker worker = preferred.pendingTaskCount().get() == 0
+                ? preferred
+                : Collections.min(
+                        workers,
+                        Comparator.comparingInt(each -> each.pendingTaskCount().get()));
         worker.pendingTaskCount().incrementAndGet();
         worker.thread().execute(() -> {
             task.run();
             worker.pendingTaskCount().decrementAndGet();
+            lastFreedWorker = worker;
             onEnd.run();
         });
     }
