@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param caCertificatePem the content of that file, for clients on other machines
  * @param stationCertificates the TLS files of each external station that uses TLS
  * @param logOnlyVoter the member that is none of {@code replicas}, because it serves only health checks and metrics
+ * @param dnp3Stations the stations whose proxies use DNP3, and not IEC 104
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
@@ -28,11 +29,16 @@ public record ClusterFile(
         @Nullable String caCertificatePem,
         List<String> shadowStations,
         Map<String, StationCertificate> stationCertificates,
-        @Nullable Replica logOnlyVoter) {
+        @Nullable Replica logOnlyVoter,
+        @Nullable List<String> dnp3Stations) {
     public static final String FILE_NAME = "cluster.json";
 
     /** The account of the SCADA proxies. */
     public static final String PROXY_USER = "scada";
+
+    public boolean usesDnp3(String station) {
+        return dnp3Stations != null && dnp3Stations.contains(station);
+    }
 
     /** A replica process and the base URL of its HTTP API. */
     public record Replica(String id, String url, long pid) {}

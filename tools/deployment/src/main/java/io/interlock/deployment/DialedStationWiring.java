@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Configures the gateways to dial the simulated and the external stations of each protocol, and records the result. */
 final class DialedStationWiring {
@@ -33,6 +34,7 @@ final class DialedStationWiring {
     private final Map<String, Map<String, String>> proxyAddressesByGateway = new HashMap<>();
     private final Map<String, ClusterFile.StationCertificate> stationCertificates = new LinkedHashMap<>();
     private final List<String> shadowStations = new ArrayList<>();
+    private final List<String> dnp3Stations = new ArrayList<>();
 
     DialedStationWiring(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
         this.directory = directory;
@@ -86,6 +88,9 @@ final class DialedStationWiring {
                 continue;
             }
             completeSettings(station.id(), settings, options);
+            if (protocol == DialedProtocol.DNP3) {
+                dnp3Stations.add(station.id());
+            }
             // Stations on one address share a connection, and so need the same gateways.
             for (var gateway : firstStationByAddress
                     .computeIfAbsent(settings.path("address"), address -> station)
@@ -112,6 +117,12 @@ final class DialedStationWiring {
 
     Map<String, ClusterFile.StationCertificate> getStationCertificates() {
         return stationCertificates;
+    }
+
+    /** Returns null if there are none. */
+    @Nullable
+    List<String> findDnp3Stations() {
+        return dnp3Stations.isEmpty() ? null : dnp3Stations;
     }
 
     List<String> getShadowStations() {

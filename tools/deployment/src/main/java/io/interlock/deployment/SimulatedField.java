@@ -163,6 +163,7 @@ public final class SimulatedField {
                         .filter(deployment::isLogOnly)
                         .map(describeReplica)
                         .findAny()
-                        .orElse(null));
+                        .orElse(null),
+                wiring.findDnp3Stations());
     }
 }

@@ -79,6 +79,11 @@ public final class ActivationAgent implements ConnectionController<ControlledCon
         return phase == Phase.STANDBY && isLeaderlessActivationDue();
     }
 
+    /** Returns true if the connection is activated, or if a SCADA may make this gateway dial or activate it without a leader. */
+    public boolean mayServeScada() {
+        return isActivated() || isLeaderlessActivationDue();
+    }
+
     /** Dials despite a suspension, if the SCADA could then activate the connection without a leader. */
     public void dialWithoutLeader() {
         if (!phase.isConnected()

@@ -69,6 +69,12 @@ public final class Dnp3Proxy extends ProxyServer<Dnp3Channel, BufferedEvent, Con
                 address -> getStatus(stream, address));
     }
 
+    /** opendnp3's master does so. */
+    @Override
+    protected boolean needsRefusedConnections() {
+        return true;
+    }
+
     @Override
     public void onFragment(int outstationAddress, ApplicationFragment fragment, List<ObjectBlock> blocks) {
         List<BufferedEvent> events = EventObject.extractEvents(blocks, block -> {}).stream()

@@ -94,10 +94,17 @@ public abstract class ProxyServer<
     protected abstract S createSession(
             Connection connection, RelayStream<F> stream, C currentChannel, ExecutedCommands<R> executes);
 
+    /** Returns true if a master of this protocol may dial its backup address only when a connection attempt fails, and not after a close. */
+    protected boolean needsRefusedConnections() {
+        return false;
+    }
+
     /** Binds the proxy addresses, until the results are cancelled. */
     public final List<Cancellable> startListening(Network network) {
         return stationsByAddress.keySet().stream()
-                .map(address -> network.listen(context.loop(), address, framing, () -> new Handler(address)))
+                .<Cancellable>map(address -> new ProxySocket(
+                        context.loop(),
+                        socket -> network.listen(context.loop(), address, framing, () -> new Handler(address, socket))))
                 .toList();
     }
 
@@ -209,10 +216,12 @@ public abstract class ProxyServer<
 
     private final class Handler implements ConnectionHandler {
         private final String address;
+        private final ProxySocket socket;
         private @Nullable S session;
         private String client = "";
 
-        Handler(String address) {
+        Handler(String address, ProxySocket socket) {
+            this.socket = socket;
             this.address = address;
         }
 
@@ -229,6 +238,9 @@ public abstract class ProxyServer<
                     || !stream.tryAdmitScada()
                     || !(activation.isStarted() || activation.canActivateWithoutLeader())) {
                 activation.dialWithoutLeader();
+                if (needsRefusedConnections() && !activation.mayServeScada()) {
+                    socket.suspendUntil(activation::mayServeScada);
+                }
                 connection.close(ProxySession.INACTIVE_REASON);
             } else if (reserveSession()) {
                 session = createSession(connection, stream, channel, executedCommands);

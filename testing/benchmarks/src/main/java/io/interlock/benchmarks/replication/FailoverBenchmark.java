@@ -103,6 +103,8 @@ public final class FailoverBenchmark implements Callable<Integer> {
                 false,
                 0,
                 0,
+                0,
+                List.of(),
                 List.of(),
                 BenchSettings.STORM_UPDATE_RATE,
                 leaderTimeoutMs,

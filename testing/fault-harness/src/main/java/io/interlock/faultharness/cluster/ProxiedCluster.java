@@ -103,7 +103,7 @@ public final class ProxiedCluster implements AutoCloseable {
                         settings.updateRate(), settings.stationCount(), false, iec104Ports, dnp3Ports, true),
                 new DialedStationOptions(
                         Map.of(),
-                        selectScadaStations(model)::contains,
+                        selectScadaStations(model, iec104Ports.size() + dnp3Ports.size())::contains,
                         false,
                         ports,
                         Map.of(
@@ -131,8 +131,8 @@ public final class ProxiedCluster implements AutoCloseable {
     }
 
     /** Spreads the share of stations with a SCADA proxy evenly over the model. */
-    private Set<String> selectScadaStations(ModelDefinition model) {
-        return IntStream.range(0, settings.stationCount() * settings.iec104Percent() / 100)
+    private Set<String> selectScadaStations(ModelDefinition model, int dialedStationCount) {
+        return IntStream.range(0, dialedStationCount)
                 .filter(index -> index * settings.proxyPercent() % 100 < settings.proxyPercent())
                 .mapToObj(index -> model.stations().get(index).id())
                 .collect(Collectors.toSet());

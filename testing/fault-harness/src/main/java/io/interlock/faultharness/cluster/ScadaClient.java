@@ -40,7 +40,7 @@ public final class ScadaClient implements AutoCloseable {
                 NettyNetwork.createPlain(),
                 Json.read(clusterFile, ClusterFile.class).listProxyAddresses(),
                 behaviorsByStation,
-                dnp3Stations,
+                dnp3Stations::contains,
                 station -> asdu -> {});
     }
 

@@ -43,7 +43,7 @@ final class Dnp3ScadaMaster extends ScadaMaster {
     private static final long RESPONSE_TIMEOUT_NS = SECONDS.toNanos(4);
 
     /** No poll voids a selection for this long. */
-    private static final long SELECTION_TIMEOUT_NS = SECONDS.toNanos(10);
+    private static final long SELECTION_TIMEOUT_NS = SECONDS.toNanos(30);
 
     private static final int PULSE_RANGE_MS = 4_000;
     private static final MasterRequest ENABLE_UNSOLICITED =

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A {@link ScadaMaster} for each of several simulated stations, on real threads and sockets. */
 public final class ScadaSystem implements AutoCloseable {
@@ -40,16 +41,16 @@ public final class ScadaSystem implements AutoCloseable {
             Network network,
             Map<String, List<String>> addressesByStation,
             Function<String, Consumer<byte[]>> listenerFactory) {
-        this(model, network, addressesByStation, Map.of(), Set.of(), listenerFactory);
+        this(model, network, addressesByStation, Map.of(), station -> false, listenerFactory);
     }
 
-    /** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. All but {@code dnp3Stations} use IEC 104. */
+    /** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. */
     public ScadaSystem(
             ModelDefinition model,
             Network network,
             Map<String, List<String>> addressesByStation,
             Map<String, Set<OutstationBehavior>> behaviorsByStation,
-            Set<String> dnp3Stations,
+            Predicate<String> usesDnp3,
             Function<String, Consumer<byte[]>> listenerFactory) {
         PointList pointList = PointListGenerator.generatePointList(model);
         Dnp3PointList dnp3PointList = Dnp3PointList.generate(model);
@@ -59,7 +60,7 @@ public final class ScadaSystem implements AutoCloseable {
                 loops.add(new NettyEventLoop("scada-" + loops.size()));
             }
             Set<OutstationBehavior> behaviors = behaviorsByStation.getOrDefault(stationId, Set.of());
-            ScadaMaster master = dnp3Stations.contains(stationId)
+            ScadaMaster master = usesDnp3.test(stationId)
                     ? new Dnp3ScadaMaster(
                             loops.getLast(),
                             network,
@@ -82,12 +83,13 @@ public final class ScadaSystem implements AutoCloseable {
     }
 
     /** Dials plaintext proxies, discards their monitoring data, and returns once each station has answered. */
-    public static ScadaSystem connectToProxies(ModelDefinition model, Map<String, List<String>> addressesByStation) {
+    public static ScadaSystem connectToProxies(
+            ModelDefinition model, Map<String, List<String>> addressesByStation, Predicate<String> usesDnp3) {
         if (addressesByStation.isEmpty()) {
             throw new InvalidInputException("the cluster has no SCADA proxy; start it with --scada-proxy");
         }
-        ScadaSystem system =
-                new ScadaSystem(model, NettyNetwork.createPlain(), addressesByStation, station -> asdu -> {});
+        ScadaSystem system = new ScadaSystem(
+                model, NettyNetwork.createPlain(), addressesByStation, Map.of(), usesDnp3, station -> asdu -> {});
         system.waitUntilReady();
         return system;
     }
@@ -113,6 +115,11 @@ public final class ScadaSystem implements AutoCloseable {
     /** Returns whether the station of {@code device} was disconnected for its silence at any time since {@code startNs}. */
     public boolean hasOutageSince(String device, long startNs) {
         return getMaster(device).hasOutageSince(startNs);
+    }
+
+    /** Returns a key that all devices share of which only one can be selected at a time. */
+    public Object getSelectionKey(String device) {
+        return getMaster(device) instanceof Dnp3ScadaMaster master ? master : device;
     }
 
     public boolean requiresSelect(String device) {

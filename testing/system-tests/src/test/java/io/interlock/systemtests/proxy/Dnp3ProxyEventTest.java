@@ -114,6 +114,7 @@ class Dnp3ProxyEventTest extends AbstractDnp3ProxyTest {
         runForMs(100);
 
         String successor = getStandbyGateway();
+        assertThat(connectMaster(successor).isClosed).isTrue();
         gateways.get(getLink().activeGateway()).kill();
         runForMs(4_000);
         scada = connectMaster(successor);
@@ -163,6 +164,9 @@ class Dnp3ProxyEventTest extends AbstractDnp3ProxyTest {
         startProxy("");
         String standby = getStandbyGateway();
         assertThat(connectMaster(standby).isClosed).isTrue();
+        assertThat(connectMaster(standby).wasRefused())
+                .as("a master may fail over only after a failed attempt")
+                .isTrue();
         runForMs(10_000);
         gateways.get(getLink().activeGateway()).kill();
         group.getReplicas().forEach(replica -> replica.getProcess().pause());

@@ -40,6 +40,10 @@ final class ScriptedDnp3Master implements ConnectionHandler {
         return connection != null && !isClosed;
     }
 
+    boolean wasRefused() {
+        return connection == null && isClosed;
+    }
+
     void sendRequest(int outstationAddress, String request) {
         sequence = (sequence + 1) % 16;
         repeatRequest(outstationAddress, request);

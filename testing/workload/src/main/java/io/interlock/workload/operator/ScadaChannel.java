@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScadaChannel implements AutoCloseable {
     private final ScadaSystem scada;
     private final Session session;
-    private final Map<String, Selection> selectionsByDevice = new ConcurrentHashMap<>();
+    private final Map<Object, Selection> selectionsByKey = new ConcurrentHashMap<>();
 
     /** A confirmation, with the logged reply to its request, or null if there is none. */
     public record Confirmation(
@@ -36,11 +36,11 @@ public final class ScadaChannel implements AutoCloseable {
             Request.Command command, @Nullable String permitId, long startNs) {}
 
     public ScadaChannel(ClusterFile cluster, InterlockClient client, ModelDefinition model) {
-        scada = ScadaSystem.connectToProxies(model, cluster.listProxyAddresses());
+        scada = ScadaSystem.connectToProxies(model, cluster.listProxyAddresses(), cluster::usesDnp3);
         session = client.openSession(cluster.getToken(ClusterFile.PROXY_USER));
     }
 
-    /** Returns null for a request that a SCADA cannot express, whose device is already selected, or whose station is down. */
+    /** Returns null for a request that a SCADA cannot express, whose device or DNP3 station already has a selection, or whose station is down. */
     public @Nullable CompletableFuture<Confirmation> trySendRequest(Request request) {
         return switch (request) {
             case Request.Command command -> trySelect(command);
@@ -61,23 +61,26 @@ public final class ScadaChannel implements AutoCloseable {
                 || command.overrideId() != null
                 || !scada.hasDevice(command.device())
                 || scada.hasOutageSince(command.device(), startNs)
-                || selectionsByDevice.putIfAbsent(command.device(), new Selection(command, null, startNs)) != null) {
+                || selectionsByKey.putIfAbsent(
+                                scada.getSelectionKey(command.device()), new Selection(command, null, startNs))
+                        != null) {
             return null;
         }
         return sendStep(Step.SELECT, command).thenApply(confirmation -> {
             if (confirmation.isPositive() && confirmation.reply() instanceof Decision decision) {
-                selectionsByDevice.put(command.device(), new Selection(command, decision.permitId(), startNs));
+                selectionsByKey.put(
+                        scada.getSelectionKey(command.device()), new Selection(command, decision.permitId(), startNs));
             } else {
-                selectionsByDevice.remove(command.device());
+                selectionsByKey.remove(scada.getSelectionKey(command.device()));
             }
             return confirmation;
         });
     }
 
     private @Nullable CompletableFuture<Confirmation> tryEndSelection(Request request, String permitId, Step step) {
-        for (Selection selection : selectionsByDevice.values()) {
+        for (Selection selection : selectionsByKey.values()) {
             if (permitId.equals(selection.permitId())) {
-                selectionsByDevice.remove(selection.command().device());
+                selectionsByKey.remove(scada.getSelectionKey(selection.command().device()));
                 return scada.hasOutageSince(selection.command().device(), selection.startNs())
                         ? sendThroughApi(request)
                         : sendStep(step, selection.command());
