@@ -45,6 +45,18 @@ class ConcurrentTagTest {
     }
 
     @Test
+    void repeatsTheCheckOfAnEarthOnlyAfterAChangeInItsZone() {
+        CheckResult.Completed outdated = checkTag(TagKind.PORTABLE_EARTH, "b.spur");
+        interlock.changePoint("a.Q9", PointValue.INTERMEDIATE);
+        assertThat(logTag(outdated)).isNull();
+
+        interlock.changePoint("a.Q9", PointValue.OPEN);
+        CheckResult.Completed valid = checkTag(TagKind.PORTABLE_EARTH, "b.spur");
+        interlock.changePoint("c.Q0", PointValue.CLOSED);
+        assertThat(logTag(valid).reply()).isInstanceOf(Tag.class);
+    }
+
+    @Test
     void repeatsTheCheckAfterAnotherTag() {
         CheckResult.Completed first = checkTag(TagKind.HOLD, "b.spur");
         CheckResult.Completed second = checkTag(TagKind.HOLD, "c.end");
