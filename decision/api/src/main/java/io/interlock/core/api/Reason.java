@@ -63,6 +63,23 @@ public record Reason(
         return withDetail("The wait is at most " + Math.ceilDiv(waitMs, 1_000) + " s.", waitMs);
     }
 
+    /** Appends {@code sentence} to the message, and sets {@code undecided}. */
+    public Reason markUndecided(String sentence) {
+        return new Reason(
+                code,
+                mode,
+                certainty,
+                message + " " + sentence,
+                path,
+                unknownDevices,
+                conflict,
+                loads,
+                dependsOnUnknown,
+                true,
+                remainingWaitMs,
+                references);
+    }
+
     /** Appends {@code sentence} to the message, and sets {@code remainingWaitMs} to {@code waitMs}. */
     public Reason withDetail(String sentence, @Nullable Long waitMs) {
         String text = message + " " + sentence;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
@@ -117,6 +118,26 @@ class ConcurrentCheckTest {
 
         assertAccepted(leader.logResult(
                 leader.checkRequest(new Request.Command("key", "a.Q9", CLOSE, false, override.id(), true))));
+    }
+
+    @Test
+    void marksARefusalAsUndecidedIfATimeoutEndsTheProofOfItsOverride() {
+        Decision refusal = interlock.requestPermit("alice", "feeder", OPEN);
+        assertRefused(refusal, ReasonCode.LOAD_INTERRUPTION);
+        RuleOverride override = (RuleOverride)
+                interlock.submitRequest("alice", new Request.RequestOverride(null, refusal.decisionId(), "test"));
+        interlock.submitRequest("bob", new Request.ApproveOverride(null, override.id()));
+
+        int pollCount = 0;
+        for (; ; pollCount++) {
+            Decision decision = leader.logResult(leader.checkUntilTimeout(
+                    new Request.Command("key" + pollCount, "feeder", OPEN, false, override.id(), true), pollCount));
+            if (decision.permit() != null) {
+                break;
+            }
+            assertThat(decision.reasons()).as("timeout at poll %d", pollCount).anyMatch(Reason::undecided);
+        }
+        assertThat(pollCount).isPositive();
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.interlock.core.decider.concurrent.PendingCommands;
 import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.InterlockState;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Checks requests as a leader's workers do, and logs them whenever the test chooses. */
 final class ConcurrentLeader {
@@ -57,6 +58,14 @@ final class ConcurrentLeader {
         if (result instanceof CheckedRequest checked) {
             pending.removeCommand(checked.getCheck().sequence());
         }
+    }
+
+    /** As {@link #checkRequest}, with a timeout that ends the searches after {@code pollCount} have asked for it. */
+    CheckResult checkUntilTimeout(Request request, int pollCount) {
+        AtomicInteger count = new AtomicInteger();
+        return worker.getTopology()
+                .getWorkspace()
+                .runInterruptibly(() -> count.incrementAndGet() > pollCount, () -> checkRequest(request));
     }
 
     CheckResult checkRequest(Request request) {

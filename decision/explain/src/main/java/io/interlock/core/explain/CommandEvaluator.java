@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the kernel judge a command with the help of the prover, and explains the result. Cheap to construct. */
@@ -124,6 +125,9 @@ public final class CommandEvaluator {
             reasons.removeIf(Reason::undecided);
         }
         Authorization authorization = conflict == null ? judgment.authorization() : null;
+        if (authorization == null && search.isExhausted()) {
+            markInterruptedExcuses(reasons, request, judgment);
+        }
         return new Verdict(
                 List.copyOf(reasons),
                 authorization == null ? null : new Verdict.Approval(authorization, collectProofs(judgment, search)),
@@ -132,6 +136,22 @@ public final class CommandEvaluator {
                         ? new CommandNotes(state, movement, texts, search)
                                 .listNotes(modes, reasons, judgment.unprovenRules())
                         : List.of());
+    }
+
+    /**
+     * A violation that has a world can still be excused by a proof: that an override covers it, or that the other permit fails
+     * anyway. After a timeout, the refusal does not show that there is none.
+     */
+    private static void markInterruptedExcuses(List<Reason> reasons, CommandRequest request, Judgment judgment) {
+        boolean mayExcuseConflicts = judgment.conflicts().stream()
+                .anyMatch(claim -> !Rules.getRule(claim.rule()).isDefinedOnOneWorld());
+        Predicate<Reason> mayBeExcused = reason -> reason.code() == ReasonCode.PERMIT_CONFLICT
+                ? mayExcuseConflicts
+                : reason.mode() == RuleMode.OVERRIDABLE && request.waivers().containsKey(reason.code());
+        reasons.replaceAll(reason -> !reason.undecided() && mayBeExcused.test(reason)
+                ? reason.markUndecided(
+                        "The check reached its time limit, so this refusal may be needless; request again.")
+                : reason);
     }
 
     private ProofSearch createSearch(SwitchMovement movement, long searchStepLimit) {

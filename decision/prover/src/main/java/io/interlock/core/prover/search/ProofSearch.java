@@ -264,7 +264,7 @@ public final class ProofSearch implements Prover {
     }
 
     /** Returns whether the attempt may no longer search or offer a proof. */
-    boolean isExhausted() {
+    public boolean isExhausted() {
         return workspace.isInterrupted();
     }
 
