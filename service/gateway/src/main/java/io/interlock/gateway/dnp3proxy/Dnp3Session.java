@@ -3,6 +3,7 @@ package io.interlock.gateway.dnp3proxy;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.core.api.PermitState;
 import io.interlock.dnp3.application.ApplicationFragment;
 import io.interlock.dnp3.application.FunctionCode;
 import io.interlock.dnp3.application.RelayControl;
@@ -99,10 +100,14 @@ final class Dnp3Session extends ProxySession<BufferedEvent, ControlRequest> impl
         }
     }
 
-    /** DNP3 has no termination. This answers only an operate to which the outstation has not responded. */
+    /** DNP3 has no termination. This answers only an operate to which the outstation has not responded. One in doubt must time out. */
     @Override
-    public void sendTermination(ControlRequest execute, boolean isPositive) {
-        execute.sendStatus(isPositive ? RelayControl.SUCCESS : RelayControl.DOWNSTREAM_FAIL);
+    public void sendTermination(ControlRequest execute, PermitState state) {
+        switch (state) {
+            case COMPLETED -> execute.sendStatus(RelayControl.SUCCESS);
+            case FAILED -> execute.sendStatus(RelayControl.DOWNSTREAM_FAIL);
+            default -> execute.response().omit();
+        }
     }
 
     ProxyContext getContext() {

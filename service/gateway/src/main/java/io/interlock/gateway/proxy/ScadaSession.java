@@ -1,5 +1,6 @@
 package io.interlock.gateway.proxy;
 
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.StationChannel;
@@ -84,8 +85,8 @@ final class ScadaSession extends ProxySession<RawAsdu, RawAsdu> {
     }
 
     @Override
-    public void sendTermination(RawAsdu execute, boolean isPositive) {
-        link.sendAsdu(execute.createReply(Cause.ACTIVATION_TERMINATION, !isPositive));
+    public void sendTermination(RawAsdu execute, PermitState state) {
+        link.sendAsdu(execute.createReply(Cause.ACTIVATION_TERMINATION, state != PermitState.COMPLETED));
     }
 
     /** Returns the reply that rejects {@code request}, or null if it is accepted. */

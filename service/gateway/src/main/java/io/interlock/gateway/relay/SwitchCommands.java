@@ -50,8 +50,8 @@ public final class SwitchCommands<F extends RelayFrame> {
     public interface Responder<F> {
         void sendConfirmation(F request, Confirmation confirmation);
 
-        /** The command has ended, and {@code isPositive} is true if the switch has reached its target. */
-        void sendTermination(F execute, boolean isPositive);
+        /** The command has ended in {@code state}. */
+        void sendTermination(F execute, PermitState state);
     }
 
     /** A select until it is executed or deselected, or an execute until it is terminated. */
@@ -214,7 +214,7 @@ public final class SwitchCommands<F extends RelayFrame> {
         } else if (operation.command.dispatch()) {
             confirmOperation(operation, Confirmation.POSITIVE);
             if (state != PermitState.DISPATCHED) {
-                responder.sendTermination(operation.request.frame(), state == PermitState.COMPLETED);
+                responder.sendTermination(operation.request.frame(), state);
                 endOperation(operation);
             }
         } else {

@@ -57,7 +57,8 @@ public final class ScadaClient implements AutoCloseable {
         long sendNs = System.nanoTime();
         ScadaMaster.Responses responses = scada.sendCommand(ScadaMaster.Step.valueOf(step), device, isClose, false);
         String confirmation = responses.confirmation().join().name();
-        ScadaCommand command = new ScadaCommand(responses.requestHex(), step, sendNs, System.nanoTime(), confirmation);
+        ScadaCommand command = new ScadaCommand(
+                responses.requestHex(), step, sendNs + responses.queueTimeNs().get(), System.nanoTime(), confirmation);
         recorder.addObservation(command);
         return command;
     }

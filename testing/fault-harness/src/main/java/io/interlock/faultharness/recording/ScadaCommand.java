@@ -5,7 +5,7 @@ package io.interlock.faultharness.recording;
  *
  * @param asdu the request in hexadecimal, with which the {@code requestId} of its decision ends
  * @param step SELECT, EXECUTE or DESELECT
- * @param confirmation POSITIVE, NEGATIVE or DISCONNECTED, as of {@code receiveNs}
+ * @param confirmation POSITIVE, NEGATIVE, INCONCLUSIVE or DISCONNECTED, as of {@code receiveNs}
  */
 public record ScadaCommand(String asdu, String step, long sendNs, long receiveNs, String confirmation)
         implements RecordedObservation {

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -56,7 +55,7 @@ final class Dnp3ScadaMaster extends ScadaMaster {
     private DataLinkCodec codec = new DataLinkCodec();
 
     private record QueuedRequest(
-            MasterRequest request, @Nullable Responses responses) {}
+            MasterRequest request, @Nullable Responses responses, long queuedAtNs) {}
 
     /** All masters of a SCADA share {@code controlCount}, from which each control gets distinct pulse times. */
     Dnp3ScadaMaster(
@@ -99,9 +98,7 @@ final class Dnp3ScadaMaster extends ScadaMaster {
             case DESELECT -> MasterRequest.EVENT_POLL;
         };
         Responses responses = new Responses(
-                "%02x".formatted(request.function()) + HexFormat.of().formatHex(request.objects()),
-                new CompletableFuture<>(),
-                new CompletableFuture<>());
+                "%02x".formatted(request.function()) + HexFormat.of().formatHex(request.objects()));
         loop.execute(() -> {
             Exchange exchange = exchangesByAddress.get(point.outstationAddress());
             if (exchange == null) {
@@ -171,7 +168,7 @@ final class Dnp3ScadaMaster extends ScadaMaster {
         }
 
         void queueRequest(MasterRequest request, @Nullable Responses responses) {
-            requests.add(new QueuedRequest(request, responses));
+            requests.add(new QueuedRequest(request, responses, loop.getMonotonicTimeNs()));
             if (requests.size() == 1) {
                 sendFirstRequest();
             }
@@ -211,23 +208,33 @@ final class Dnp3ScadaMaster extends ScadaMaster {
 
         private void acceptResponse(QueuedRequest queued, ApplicationFragment fragment) {
             int function = queued.request().function();
-            boolean isPositive = !FunctionCode.isControl(function)
-                    || RelayControl.decodeOnlyControl(ObjectCodec.decodeBlocks(fragment))
-                                    .status()
-                            == RelayControl.SUCCESS;
+            int status = FunctionCode.isControl(function)
+                    ? RelayControl.decodeOnlyControl(ObjectCodec.decodeBlocks(fragment))
+                            .status()
+                    : RelayControl.SUCCESS;
+            boolean isPositive = status == RelayControl.SUCCESS;
+            boolean mayHaveOperated = function == FunctionCode.OPERATE
+                    && status == RelayControl.NO_SELECT
+                    && pollDelayNs == SELECTION_TIMEOUT_NS
+                    && hasBehavior(OutstationBehavior.OPERATE_ON_SELECT);
+            Response negativeResponse = mayHaveOperated ? Response.INCONCLUSIVE : Response.NEGATIVE;
             pollDelayNs = function == FunctionCode.SELECT && isPositive ? SELECTION_TIMEOUT_NS : POLL_INTERVAL_NS;
             if (function == FunctionCode.READ) {
                 recordStationData();
                 recordInterrogationReply();
             }
             if (queued.responses() != null) {
-                queued.responses().completeBoth(isPositive ? Response.POSITIVE : Response.NEGATIVE);
+                queued.responses().completeBoth(isPositive ? Response.POSITIVE : negativeResponse);
             }
         }
 
         private void sendFirstRequest() {
             lastProgressNs = loop.getMonotonicTimeNs();
-            association.sendRequest(requests.getFirst().request());
+            QueuedRequest queued = requests.getFirst();
+            if (queued.responses() != null) {
+                queued.responses().queueTimeNs().set(lastProgressNs - queued.queuedAtNs());
+            }
+            association.sendRequest(queued.request());
         }
     }
 }

@@ -23,7 +23,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -87,10 +86,7 @@ final class Iec104ScadaMaster extends ScadaMaster {
         Asdu request = hasTimeTag
                 ? content
                 : content.withOriginatorAddress(untaggedRequestCounts.merge(content, 1, Integer::sum) & 0xFF);
-        Responses responses = new Responses(
-                HexFormat.of().formatHex(AsduCodec.encodeAsdu(request)),
-                new CompletableFuture<>(),
-                new CompletableFuture<>());
+        Responses responses = new Responses(HexFormat.of().formatHex(AsduCodec.encodeAsdu(request)));
         loop.execute(() -> {
             if (link == null || !link.isStarted()) {
                 responses.completeBoth(Response.DISCONNECTED);

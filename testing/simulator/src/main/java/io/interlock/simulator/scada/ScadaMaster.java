@@ -14,6 +14,7 @@ import io.interlock.transport.Network;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The SCADA's connection to one station, without its protocol. It dials its addresses in turn as main and backup. The public methods are thread-safe. */
@@ -48,12 +49,25 @@ public abstract class ScadaMaster implements AutoCloseable {
     public enum Response {
         POSITIVE,
         NEGATIVE,
+        /** A DNP3 station that operates on the select has rejected the operate. */
+        INCONCLUSIVE,
         DISCONNECTED
     }
 
-    /** The responses to one request. Only an execute that was confirmed positively awaits a termination of its own. */
+    /**
+     * The responses to one request. Only an execute that was confirmed positively awaits a termination of its own.
+     *
+     * @param queueTimeNs how long it has waited in the master for the responses to earlier requests
+     */
     public record Responses(
-            String requestHex, CompletableFuture<Response> confirmation, CompletableFuture<Response> termination) {
+            String requestHex,
+            CompletableFuture<Response> confirmation,
+            CompletableFuture<Response> termination,
+            AtomicLong queueTimeNs) {
+        Responses(String requestHex) {
+            this(requestHex, new CompletableFuture<>(), new CompletableFuture<>(), new AtomicLong());
+        }
+
         void completeBoth(Response response) {
             confirmation.complete(response);
             termination.complete(response);
