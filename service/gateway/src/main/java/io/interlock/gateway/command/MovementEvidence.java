@@ -1,5 +1,7 @@
 package io.interlock.gateway.command;
 
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
 import io.interlock.gateway.stream.RawValue;
@@ -29,6 +31,9 @@ final class MovementEvidence {
 
     /** Until when an event of the target position is attributed, if only an event showed the original position. */
     private long eventDeadlineMs = Long.MIN_VALUE;
+
+    /** Until when an event of travel proves the command's movement, if a quarantine hides the original position. */
+    private long travelDeadlineMs = Long.MIN_VALUE;
 
     /** True if the switch was in its original position when the select was confirmed, and the execute is unconfirmed. */
     private boolean maySelectOperate;
@@ -66,7 +71,7 @@ final class MovementEvidence {
     void recordExecute(boolean isDirect, long nowMs) {
 
         // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
-        if (!isDirect || station.isFresh(nowMs)) {
+        if (!isDirect || station.isFresh(nowMs) || station.hasOnlyCurrentEvents()) {
             evaluatePosition(nowMs);
         }
     }
@@ -92,6 +97,7 @@ final class MovementEvidence {
     /** Call it when the handshake has failed. A station that terminates it with success has operated on the select. */
     void evaluateAbortedHandshake() {
         eventDeadlineMs = Long.MIN_VALUE;
+        travelDeadlineMs = Long.MIN_VALUE;
         explainsMovement = maySelectOperate && terminationTimeMs != null && !hasStreamShownTarget();
     }
 
@@ -123,6 +129,13 @@ final class MovementEvidence {
 
     /** Call it after each frame. Returns true if an event has just proved that the command moves the switch. */
     boolean evaluateEvents(long nowMs) {
+        if (nowMs <= travelDeadlineMs && station.hasLatestValue(device, SWITCH_STATE_INTERMEDIATE_VALUE)) {
+            // An event of the target position alone could repeat that of an earlier trip, which a cache still hides.
+            travelDeadlineMs = Long.MIN_VALUE;
+            departureMs = nowMs;
+            explainsMovement = !hasReportedTarget.getAsBoolean();
+            return explainsMovement;
+        }
         if (explainsMovement && departureMs == null && !isInOriginalPosition()) {
             departureMs = nowMs;
         }
@@ -141,6 +154,8 @@ final class MovementEvidence {
         boolean awaitsEvent =
                 !explainsMovement && station.isFresh(nowMs) && station.hasCurrentEvent(device, originalPosition);
         eventDeadlineMs = awaitsEvent ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
+        boolean awaitsTravel = station.hasOnlyCurrentEvents() && station.hasLatestValue(device, originalPosition);
+        travelDeadlineMs = awaitsTravel ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
     }
 
     /** Returns whether the stream has reported the target position, as a value or as one that the switch has passed. */

@@ -24,6 +24,9 @@ final class BacklogEstimator {
     /** The polls of several common addresses end together. */
     private static final long MIN_SAMPLE_NS = MILLISECONDS.toNanos(250);
 
+    /** While the link has room, a delay shrinks by one part in this many of the time, which absorbs the drift of a clock. */
+    private static final int DRIFT_DIVISOR = 1_000;
+
     private final LongSupplier timeTagSupplier;
     private final LinkParameters link;
 
@@ -39,6 +42,11 @@ final class BacklogEstimator {
 
     /** By how much the station's clock is behind the gateway's. */
     private long clockOffsetNs;
+
+    /** The arrival and the delay of the last decoded tag. */
+    private @Nullable Long measuredArrivalNs;
+
+    private long measuredDelayNs;
 
     /** A time at which the queue was empty, which bounds the delay of a later event whatever its tag. */
     private @Nullable Long emptyQueueNs;
@@ -115,8 +123,16 @@ final class BacklogEstimator {
         }
         long differenceNs = age.toNanos() - (nowNs - timeTagArrivalNs);
         long maxDelayNs = emptyQueueNs == null ? Long.MAX_VALUE : Math.max(0, timeTagArrivalNs - emptyQueueNs);
-        long delayNs = Math.clamp(differenceNs - clockOffsetNs, 0, maxDelayNs);
-        clockOffsetNs = differenceNs - delayNs;
-        return delayNs;
+        long delayNs = differenceNs - clockOffsetNs;
+        if (measuredArrivalNs != null) {
+            long elapsedNs = timeTagArrivalNs - measuredArrivalNs;
+            // A queue keeps its order, so a tag before the previous one shows that the clock was set back.
+            boolean isSetBack = delayNs - measuredDelayNs > elapsedNs + MAX_IGNORED_DELAY_NS;
+            delayNs = (isSetBack ? measuredDelayNs : delayNs) - (isSaturated ? 0 : elapsedNs / DRIFT_DIVISOR);
+        }
+        measuredArrivalNs = timeTagArrivalNs;
+        measuredDelayNs = Math.clamp(delayNs, 0, maxDelayNs);
+        clockOffsetNs = differenceNs - measuredDelayNs;
+        return measuredDelayNs;
     }
 }

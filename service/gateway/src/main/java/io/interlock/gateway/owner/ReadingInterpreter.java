@@ -62,6 +62,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private long quarantineEndNs;
     private long lastPollStationClockMs;
     private boolean hasReadings;
+    private boolean wasLastQueueEmpty;
     private @Nullable Long eventsCompleteNs;
     private List<String> reportedPendingDevices = List.of();
     private List<String> alarmPoints = List.of();
@@ -283,6 +284,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         long nowNs = loop.getMonotonicTimeNs();
         watermark.recordPoll(pollGroup, sendTimeNs);
         lastPollStationClockMs = stream.getConnection().toStationClockMs(sendTimeNs);
+        wasLastQueueEmpty = wasQueueEmpty;
         if (wasQueueEmpty) {
             // Until the fence, the station can still repeat the events of another connection.
             events.endBacklog(nowNs + Math.max(0, fenceNs - nowNs));
@@ -355,6 +357,15 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     @Override
     public boolean hasCurrentEvent(String device, int rawValue) {
         return getPoint(device).contacts.stream().allMatch(contact -> contact.hasCurrentEvent(rawValue));
+    }
+
+    @Override
+    public boolean hasOnlyCurrentEvents() {
+        long nowNs = loop.getMonotonicTimeNs();
+        return !hasReadings
+                && wasLastQueueEmpty
+                && !events.isInBacklog(nowNs)
+                && stream.getConnection().toStationClockMs(nowNs) - lastPollStationClockMs <= StationLink.MAX_AGE_MS;
     }
 
     @Override

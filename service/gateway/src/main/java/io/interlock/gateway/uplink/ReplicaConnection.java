@@ -88,7 +88,9 @@ final class ReplicaConnection implements ConnectionHandler {
     void sendKeepAlive() {
         if (connection != null) {
             keepAliveSendTimesNs.add(loop.getMonotonicTimeNs());
-            sendMessage(new GatewayToReplica.KeepAlive(roundTripMs));
+            long waitMs =
+                    TimeUnit.NANOSECONDS.toMillis(keepAliveSendTimesNs.getLast() - keepAliveSendTimesNs.getFirst());
+            sendMessage(new GatewayToReplica.KeepAlive(Math.max(roundTripMs, waitMs)));
         }
     }
 

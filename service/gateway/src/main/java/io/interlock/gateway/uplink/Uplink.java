@@ -63,6 +63,10 @@ public final class Uplink implements LeaderChannel {
     private final List<Cancellable> tasks = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
     private volatile long lastLeaderMessageNs;
+    /** The last time at which this process ran after a pause. A leader's silence during that pause proves nothing. */
+    private volatile long lastResumeNs;
+
+    private volatile long lastTimerNs;
     private volatile ClusterView cluster = ClusterView.INITIAL;
     private @Nullable Leader leader;
     private long lastFlushNs;
@@ -95,6 +99,8 @@ public final class Uplink implements LeaderChannel {
         setupReporter = new SetupReporter(setups);
         this.loop = loop;
         lastLeaderMessageNs = loop.getMonotonicTimeNs();
+        lastResumeNs = lastLeaderMessageNs;
+        lastTimerNs = lastLeaderMessageNs;
         this.metrics = metrics;
         this.streams = new ActiveStreams(queue, metrics);
     }
@@ -169,7 +175,10 @@ public final class Uplink implements LeaderChannel {
 
     @Override
     public boolean isLeaderless() {
-        return getLeaderSilenceNs() > LEADERLESS_TIMEOUT_NS;
+        long nowNs = loop.getMonotonicTimeNs();
+        return getLeaderSilenceNs() > LEADERLESS_TIMEOUT_NS
+                && nowNs - lastTimerNs <= LEADERLESS_TIMEOUT_NS
+                && nowNs - lastResumeNs > LEADERLESS_TIMEOUT_NS;
     }
 
     @Override
@@ -290,11 +299,16 @@ public final class Uplink implements LeaderChannel {
     }
 
     private void flushIfDue() {
+        long nowNs = loop.getMonotonicTimeNs();
+        if (nowNs - lastTimerNs > LEADERLESS_TIMEOUT_NS) {
+            lastResumeNs = nowNs;
+        }
+        lastTimerNs = nowNs;
         if (leader != null
                 && !leader.isAwaitingCatalog
                 && (streams.hasUrgentReports()
                         || barriers.hasUnassignedBarrier()
-                        || loop.getMonotonicTimeNs() - lastFlushNs >= WATERMARK_BATCH_INTERVAL_NS)) {
+                        || nowNs - lastFlushNs >= WATERMARK_BATCH_INTERVAL_NS)) {
             flushStreams(leader);
         }
     }

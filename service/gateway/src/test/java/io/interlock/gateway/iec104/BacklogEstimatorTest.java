@@ -43,12 +43,22 @@ class BacklogEstimatorTest {
     }
 
     @Test
-    void quietPollEndsTheErrorOfAClockThatWasSetBack() {
+    void clockThatIsSetBackIsNoBacklog() {
         runPolls(2, 5, 10, timeMs -> timeMs);
-        assertThat(runPolls(2, 5, 10, timeMs -> timeMs - 60_000)).isPositive();
-        assertThat(runPolls(3, 5, Integer.MAX_VALUE, null)).isZero();
 
-        assertThat(runPolls(4, 5, 10, timeMs -> timeMs - 60_000)).isLessThanOrEqualTo(POLL_INTERVAL_MS);
+        assertThat(runPolls(2, 5, 10, timeMs -> timeMs - 60_000)).isZero();
+    }
+
+    @Test
+    void clockThatRunsSlowIsNoBacklog() {
+        assertThat(runPolls(4_000, 5, 50, timeMs -> timeMs - timeMs / 2_000)).isZero();
+    }
+
+    @Test
+    void quietPollEndsABacklog() {
+        assertThat(runPolls(4, 300, 25, timeMs -> timeMs - 30_000)).isPositive();
+
+        assertThat(runPolls(3, 5, Integer.MAX_VALUE, null)).isZero();
     }
 
     @Test

@@ -44,7 +44,7 @@ public sealed interface GatewayToReplica {
     /**
      * Sent to every replica, which answers it, so that both ends detect a half-open connection.
      *
-     * @param roundTripMs that of the last answered keep-alive on this connection, or 0 if unknown
+     * @param roundTripMs that of the last answered keep-alive on this connection, or the age of an unanswered one if that is longer; 0 if unknown
      */
     record KeepAlive(
             @SinceLevel(value = 4, omittable = true) long roundTripMs) implements GatewayToReplica {}

@@ -74,6 +74,9 @@ final class ActiveGatewaySelector {
 
         boolean isGatewayResponsive(String gateway);
 
+        /** Returns whether {@code gateway} is responsive, and receives the leader's messages too. */
+        boolean canReceiveGrant(String gateway);
+
         /** Returns whether the round trip from {@code gateway} to the leader stays long, while that of {@code standby} is short. */
         boolean hasSlowerUplink(String gateway, String standby);
 
@@ -413,7 +416,7 @@ final class ActiveGatewaySelector {
     private @Nullable Member findStandbyMember() {
         return membersByGateway.values().stream()
                 .filter(member -> member.phase == Phase.STANDBY
-                        && environment.isGatewayResponsive(member.gateway)
+                        && environment.canReceiveGrant(member.gateway)
                         && environment.mayActivateGateway(member.gateway, stations.getFirst()))
                 .min(Comparator.<Member, Boolean>comparing(member -> environment.hasFailedDisk(member.gateway))
                         .thenComparing((first, second) -> Long.signum(first.startNs - second.startNs)))

@@ -137,6 +137,12 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     @Override
+    public boolean canReceiveGrant(String gateway) {
+        return isGatewayResponsive(gateway)
+                && requireNonNull(sessionByGateway.get(gateway)).hearsLeader();
+    }
+
+    @Override
     public boolean hasSlowerUplink(String gateway, String standby) {
         GatewaySession session = sessionByGateway.get(gateway);
         GatewaySession standbySession = sessionByGateway.get(standby);

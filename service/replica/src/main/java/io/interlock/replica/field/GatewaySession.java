@@ -153,6 +153,11 @@ final class GatewaySession {
         return MILLISECONDS.toNanos(Math.clamp(lastRoundTripMs, 0, SLOW_ROUND_TRIP_MS));
     }
 
+    /** Returns false if the gateway's keep-alives arrive, but their replies do not, or too late for any command. */
+    boolean hearsLeader() {
+        return lastRoundTripMs < StationLink.MAX_AGE_MS;
+    }
+
     boolean hasSlowUplink() {
         return slowRoundTripCount >= MIN_SLOW_ROUND_TRIPS;
     }

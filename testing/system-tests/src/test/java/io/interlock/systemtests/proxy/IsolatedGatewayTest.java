@@ -3,6 +3,7 @@ package io.interlock.systemtests.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,22 @@ class IsolatedGatewayTest extends AbstractProxyTest {
         runForMs(12_000);
 
         assertRefusesTheScada(standby);
+    }
+
+    /** The SCADA dials the standby before that has heard the leader again. Its own pause says nothing about the leader. */
+    @Test
+    void resumedStandbyDoesNotStartForTheScada() {
+        gateways.values().forEach(SimulatedProcess::pause);
+        isolateGateway(standby);
+        world.partition(standby, active);
+        runForMs(4_000);
+
+        gateways.values().forEach(SimulatedProcess::resume);
+        connectMaster(standby);
+        world.heal();
+        runForMs(3_000);
+
+        assertThat(outstation.starts).containsExactly(active);
     }
 
     @Test

@@ -70,6 +70,25 @@ class MovementCauseSimulationTest {
         assertMovements("CLOSE PERMIT", "OPEN UNCOMMANDED");
     }
 
+    /** After a takeover, no reply shows the original position. The cache hides a trip that precedes the opening. */
+    @ParameterizedTest
+    @CsvSource({"false, PERMIT", "true, UNCOMMANDED"})
+    void attributesAnOpeningInAQuarantineByItsTravel(boolean hasTripped, String cause) {
+        startCluster(OutstationBehavior.STATION_WIDE_CACHE);
+        dispatchCommand(Action.CLOSE, 8_000);
+        cluster.getGatewayProcess(getActiveGateway()).kill();
+        cluster.runForMs(1_500);
+        if (hasTripped) {
+            tripBreaker(0);
+        }
+        assertThat(cluster.log.getState().getPointStatus(BREAKER).reading().isUnknown())
+                .isTrue();
+
+        dispatchCommand(Action.OPEN, 12_000);
+
+        assertMovements("CLOSE PERMIT", "OPEN " + cause);
+    }
+
     /** The station is as slow for the standby, so the owner keeps it. */
     @ParameterizedTest
     @ValueSource(ints = {700, 1_500})

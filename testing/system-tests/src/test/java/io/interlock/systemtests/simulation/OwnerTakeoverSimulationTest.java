@@ -178,6 +178,25 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
         assertThat(describeMovements(BREAKER)).containsExactly("OPEN UNCOMMANDED EVENT", "CLOSE UNCOMMANDED EVENT");
     }
 
+    /** Each gateway closes its connections after 3 s without the leader's messages, and the owner does so first. */
+    @Test
+    void standbyThatDoesNotHearTheLeaderGetsNoGrant() {
+        startCluster(1, Map.of("eventQueue", "exclusive", "maxCacheAgeMs", 10_000));
+        cluster.runForMs(2_000);
+        var owner = cluster.log.getState().getOwnership().findOwner("A");
+
+        cluster.group.getReplicas().forEach(replica -> cluster.world.block(replica.getId(), owner.gateway()));
+        cluster.runForMs(600);
+        String standby = owner.gateway().equals("g1") ? "g2" : "g1";
+        cluster.group.getReplicas().forEach(replica -> cluster.world.block(replica.getId(), standby));
+        cluster.runForMs(5_900);
+        cluster.world.heal();
+        cluster.runForMs(4_000);
+
+        assertThat(isFresh()).isTrue();
+        assertThat(cluster.log.getState().getOwnership().findOwner("A")).isEqualTo(owner);
+    }
+
     /** The replaced owner still polls, and uploads readings from before the breaker opened. */
     @Test
     void lateReadingsOfAReplacedOwnerChangeNothing() {

@@ -21,7 +21,7 @@ record EventBacklogCheck(InterlockState state, SafetyChecker checker, long logTi
         GridModel model = state.getModel();
         Map<String, Long> startsMsByStation = state.getOwnership().getBacklogStartsMs();
         long requiredMs = logTimeMs - StationLink.MAX_AGE_MS;
-        if (startsMsByStation.isEmpty()
+        if (startsMsByStation.values().stream().allMatch(startMs -> startMs >= requiredMs)
                 || record.permit().expiresAtLogTimeMs() - Permit.LIFETIME_MS >= requiredMs
                 || (command.action() == Action.OPEN
                         && model.getSwitchKind(command.device()).isLoadBreaking())) {
