@@ -10,6 +10,7 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.api.telemetry.StreamBatch;
@@ -121,12 +122,32 @@ class OwnedStreamTest {
         owner.send(new StreamRecord.Handover(
                 "g2", successor.runId + epochOffset, interlock.getState().getLogTimeMs(), List.of()));
         assertThat(getOwner().gateway()).isEqualTo(hasGap ? "g1" : "g2");
-        assertThat(interlock.getReading("Q0").isUnknown()).isTrue();
+        assertThat(interlock.getReading("Q0").isUnknown()).isEqualTo(hasGap);
         interlock.reloadFollower();
         successor.send(
                 new StreamRecord.Started(1, getOwner().epoch(), 0, isContinuous), createReadings(PointValue.OPEN));
 
         assertThat(findOpenBreaker().releasedBy()).isEqualTo(expectedUser);
+    }
+
+    @Test
+    void markWithoutReadingsDoesNotRenewThoseOfAHandover() {
+        Owner successor = new Owner("g2");
+        owner.send(new StreamRecord.Handover(
+                "g2", successor.runId, interlock.getState().getLogTimeMs(), List.of()));
+        interlock.advanceSilently(1_500);
+        StreamBatch start =
+                successor.createBatch(new StreamRecord.Started(1, getOwner().epoch(), 0, true));
+        var mark = new StreamBatch.Mark("A", successor.runId, interlock.createWatermark(0), false);
+
+        interlock
+                .getDecider()
+                .decideStreams("g2", new StreamBatch(successor.runId, 0, start.records(), List.of(mark), 0), CATALOG);
+
+        StationLink link = interlock.getState().getStationLink(0);
+        assertThat(link.activeGateway()).isEqualTo("g2");
+        assertThat(link.ageMs()).isGreaterThan(1_500);
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
     }
 
     @Test

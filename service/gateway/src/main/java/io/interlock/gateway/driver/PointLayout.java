@@ -1,5 +1,7 @@
 package io.interlock.gateway.driver;
 
+import io.interlock.gateway.stream.PointImage;
+import io.interlock.gateway.stream.RawValue;
 import java.util.List;
 
 /**
@@ -19,5 +21,13 @@ public record PointLayout(String station, StationProfile profile, long maxComman
 
     public List<Integer> listPollGroups() {
         return points.stream().map(Point::pollGroup).distinct().toList();
+    }
+
+    /** Returns an image in which every point has bad quality. */
+    public PointImage createImage() {
+        return new PointImage(points.stream()
+                .map(point -> new PointImage.Declaration(
+                        point.id(), point.isSensor(), RawValue.getBadQuality(point.isSensor())))
+                .toList());
     }
 }

@@ -111,7 +111,7 @@ final class Iec104CommandChannel implements CommandChannel {
                         | settings.getCommandQualifierBits(point)
                         | encodeState(),
                 0,
-                sender.createTimeTag(settings.getZone()));
+                sender.createCommandTimeTag(settings.getZone(), command.deadlineStationClockMs()));
         sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object))
                 .withOriginatorAddress(settings.getOriginatorAddress()));
     }

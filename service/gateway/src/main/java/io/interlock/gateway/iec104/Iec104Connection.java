@@ -208,6 +208,12 @@ final class Iec104Connection extends OutstationSession implements RequestSender,
     }
 
     @Override
+    public long createCommandTimeTag(ZoneId zone, long deadlineMs) {
+        Instant now = environment.wallClock().instant();
+        return TimeTag.encodeInstant(now.minusMillis(Math.max(0, getStationClockMs() - deadlineMs)), zone);
+    }
+
+    @Override
     public @Nullable Long decodeTimeTag(long timeTag, ZoneId zone) {
         Instant now = environment.wallClock().instant();
         return TimeTag.computeInterval(timeTag, TimeTag.encodeInstant(now, zone))

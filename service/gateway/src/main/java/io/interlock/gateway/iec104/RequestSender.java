@@ -14,6 +14,9 @@ interface RequestSender {
     /** Returns the current time in {@code zone} as a time tag. */
     long createTimeTag(ZoneId zone);
 
+    /** As {@link #createTimeTag}, but no later than {@code deadlineMs} on the connection's clock, even after a pause of this process. */
+    long createCommandTimeTag(ZoneId zone, long deadlineMs);
+
     /** Returns null if {@code timeTag}, which is in {@code zone}, is invalid. */
     @Nullable
     Long decodeTimeTag(long timeTag, ZoneId zone);

@@ -45,6 +45,9 @@ public final class OwnershipAgent implements OutstationListener {
 
     private static final long LINK_TEST_MARGIN_NS = MILLISECONDS.toNanos(20);
 
+    /** Leaves the successor time to start before the replicas let the handover expire. */
+    private static final long MAX_HANDOVER_WAIT_NS = SECONDS.toNanos(4);
+
     private final OwnerPath path;
     private final Map<String, PointLayout> layoutsByStation = new LinkedHashMap<>();
     private final Map<String, ProblemReporter> problemsByStation = new LinkedHashMap<>();
@@ -186,7 +189,11 @@ public final class OwnershipAgent implements OutstationListener {
     public StationListener onStationStart(String station, long startRequestNs) {
         if (requireNonNull(connection).isListening()) {
             StandbyListener standby = standbyListenersByStation.computeIfAbsent(
-                    station, absent -> new StandbyListener(requireNonNull(layoutsByStation.get(station)), loop));
+                    station,
+                    absent -> new StandbyListener(
+                            requireNonNull(layoutsByStation.get(station)),
+                            () -> context.cluster().get().stations().get(station),
+                            loop));
             standby.restartContinuity();
             listeningStations.add(station);
             return standby;
@@ -382,6 +389,7 @@ public final class OwnershipAgent implements OutstationListener {
                     contradictions,
                     currentStandby.listLatestEvents(loop.getMonotonicTimeNs() - profile.getMaxCacheAgeNs()),
                     loop.getMonotonicTimeNs() - currentStandby.getContinuityStartNs());
+            interpreter.markChangedPoints(currentStandby.listChangedPoints(replayStartNs));
             interpreter.endContradictions(currentStandby.listLatestEvents(grant.computeReportedUntilNs()));
         } else if (isContinuous) {
             interpreter.startStream(
@@ -443,6 +451,9 @@ public final class OwnershipAgent implements OutstationListener {
 
     /** An answered poll proves that no other connection was started since the successor opened its own. */
     private void handOverIfReady() {
+        if (loop.getMonotonicTimeNs() - successorKnownSinceNs > MAX_HANDOVER_WAIT_NS) {
+            successor = null;
+        }
         ReplicaToGateway.Successor next = successor;
         if (next != null
                 && commands.isIdle()

@@ -1,6 +1,7 @@
 package io.interlock.gateway.owner;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.CommandStatus;
@@ -28,12 +29,14 @@ import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -63,6 +66,11 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private long lastPollStationClockMs;
     private boolean hasReadings;
     private boolean wasLastQueueEmpty;
+    private boolean hadBacklog;
+
+    /** True while the replicas still use the readings of the previous owner. */
+    private boolean isAfterHandover;
+
     private @Nullable Long eventsCompleteNs;
     private List<String> reportedPendingDevices = List.of();
     private List<String> alarmPoints = List.of();
@@ -79,6 +87,9 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         /** That of the last reported event, until a gap or a reading shows another. An event that repeats it is no change. */
         @Nullable
         Position eventPosition;
+
+        /** What events have shown between a handover and the first readings. */
+        final Set<PointValue> handoverValues = EnumSet.noneOf(PointValue.class);
 
         Point(int index, PointLayout.Point definition) {
             this.index = index;
@@ -130,11 +141,11 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
 
         @Override
         public void onEvent(ObjectListener.EventDetails details, long nowNs) {
-            reportPosition(
-                    classifyValue(combineContacts(ContactInterpreter::getLatestRawValue))
-                            .findPosition(),
-                    details,
-                    nowNs);
+            PointValue value = classifyValue(combineContacts(ContactInterpreter::getLatestRawValue));
+            if (isAfterHandover) {
+                handoverValues.add(value);
+            }
+            reportPosition(value.findPosition(), details, nowNs);
         }
 
         @Override
@@ -175,10 +186,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         this.context = context;
         this.loop = loop;
         this.fenceNs = fenceNs;
-        image = new PointImage(layout.points().stream()
-                .map(point -> new PointImage.Declaration(
-                        point.id(), point.isSensor(), RawValue.getBadQuality(point.isSensor())))
-                .toList());
+        image = layout.createImage();
         for (PointLayout.Point definition : layout.points()) {
             points.add(new Point(points.size(), definition));
             pointsById.put(definition.id(), points.getLast());
@@ -203,8 +211,14 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         stream.startStream(started);
         startQuarantine(GapCause.NEW_CONNECTION, Math.max(0, layout.profile().getMaxCacheAgeNs() - coveredNs));
 
+        isAfterHandover = started.isContinuous();
         inheritContradictions(contradictions);
         retainEvents(retainedEvents);
+    }
+
+    /** {@code pointIds} may have changed and changed back since the previous owner's last report. */
+    void markChangedPoints(List<String> pointIds) {
+        pointIds.forEach(id -> getPoint(id).handoverValues.add(PointValue.UNCONFIRMED));
     }
 
     void retainEvents(List<StreamRecord.RetainedEvent> retainedEvents) {
@@ -246,10 +260,11 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         return stream.isEnded();
     }
 
-    /** Returns true if the station is not in quarantine, may be believed, and has answered polls that were sent at {@code timeNs} or later. */
+    /** Returns true if the station is not in quarantine, has no backlog, may be believed, and has answered polls that were sent at {@code timeNs} or later. */
     boolean hasReadingsSince(long timeNs) {
         Long freshAtNs = watermark.getTimeNs();
         return hasReadings
+                && !hadBacklog
                 && freshAtNs != null
                 && freshAtNs - timeNs >= 0
                 && streamContacts().noneMatch(ContactInterpreter::distrustsReplies);
@@ -302,6 +317,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
             }
             stream.setMark(freshAtNs, hasReadings, eventsCompleteNs);
         }
+        hadBacklog = eventsCompleteNs != null;
         eventsCompleteNs = null;
         if (!stream.isEnded()) {
             updateAlarms(nowNs);
@@ -404,9 +420,26 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         if (hasReadings) {
             reportedPendingDevices =
                     pendingDevicesByPermit.values().stream().distinct().sorted().toList();
+            List<Point> changed = isAfterHandover
+                    ? points.stream().filter(this::hasChangedInHandover).toList()
+                    : List.of();
+            isAfterHandover = false;
             stream.appendRecord(new StreamRecord.FullReadings(
-                    cluster.catalogId(), image.getReadings(Map.of()), reportedPendingDevices));
+                    cluster.catalogId(),
+                    image.getReadings(changed.stream()
+                            .collect(toMap(point -> point.definition.id(), point -> PointValue.UNCONFIRMED))),
+                    reportedPendingDevices));
+            changed.forEach(point -> stream.appendRecord(
+                    new StreamRecord.ChangedReading(point.definition.id(), image.getValue(point.index))));
         }
+    }
+
+    /** The replicas compare the first readings with those of the previous owner, which shows no change and change back. Travel keeps its stricter rules. */
+    private boolean hasChangedInHandover(Point point) {
+        PointValue value = image.getValue(point.index);
+        return value != PointValue.INTERMEDIATE
+                && image.isInCatalog(point.index)
+                && point.handoverValues.stream().anyMatch(other -> other != value);
     }
 
     private void applyCatalog(ClusterView cluster) {

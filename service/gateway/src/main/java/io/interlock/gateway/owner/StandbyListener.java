@@ -8,12 +8,15 @@ import io.interlock.gateway.driver.CommandChannel;
 import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.gateway.driver.StationListener;
+import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.RawValue;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +28,32 @@ final class StandbyListener implements StationListener {
     private static final int MAX_SWITCH_EVENTS = 1024;
 
     private final EventLoop loop;
+    private final Supplier<@Nullable StationPoints> catalog;
+    private final PointImage image;
     private final List<Point> points;
     private final Deque<ReceivedEvent> switchEvents = new ArrayDeque<>();
     private long continuityStartNs;
+    private @Nullable StationPoints catalogEntry;
 
     private record ReceivedEvent(StreamRecord.SwitchEvent event, long arrivalNs) {}
 
     private final class Point {
+        final int index;
         final PointLayout.Point definition;
         final List<Contact> contacts;
+
+        /** The arrival of the last event that may have changed the reading. */
+        @Nullable
+        Long changeNs;
 
         @Nullable
         Position position;
 
-        Point(PointLayout.Point definition) {
+        Point(int index, PointLayout.Point definition) {
+            this.index = index;
             this.definition = definition;
             contacts = IntStream.range(0, definition.contactCount())
-                    .mapToObj(index -> new Contact(this, index))
+                    .mapToObj(contactIndex -> new Contact(this, contactIndex))
                     .toList();
         }
 
@@ -80,6 +92,9 @@ final class StandbyListener implements StationListener {
 
         @Override
         public boolean onEvent(int eventValue, EventDetails details, long nowNs) {
+            if (rawValue == null || isChange(point.index, rawValue, eventValue)) {
+                point.changeNs = nowNs;
+            }
             rawValue = eventValue;
             arrivalNs = nowNs;
             if (!point.definition.isSensor()) {
@@ -116,10 +131,30 @@ final class StandbyListener implements StationListener {
         }
     }
 
-    StandbyListener(PointLayout layout, EventLoop loop) {
+    StandbyListener(PointLayout layout, Supplier<@Nullable StationPoints> catalog, EventLoop loop) {
+        this.catalog = catalog;
+        image = layout.createImage();
 
         this.loop = loop;
-        points = layout.points().stream().map(Point::new).toList();
+        points = IntStream.range(0, layout.points().size())
+                .mapToObj(index -> new Point(index, layout.points().get(index)))
+                .toList();
+    }
+
+    private boolean isChange(int pointIndex, int previousValue, int rawValue) {
+        StationPoints entry = catalog.get();
+        if (entry != null && !entry.equals(catalogEntry)) {
+            image.applyCatalog(entry);
+        }
+        catalogEntry = entry;
+        return image.classifyValue(pointIndex, previousValue) != image.classifyValue(pointIndex, rawValue);
+    }
+
+    List<String> listChangedPoints(long startNs) {
+        return points.stream()
+                .filter(point -> point.changeNs != null && point.changeNs - startNs >= 0)
+                .map(point -> point.definition.id())
+                .toList();
     }
 
     /** Call it when a connection starts. Earlier events remain as history, but say nothing about the current values. */

@@ -105,7 +105,7 @@ public final class PointImage {
         return isInCatalog[index] && classifyValue(index, previous) != classifyValue(index, rawValue);
     }
 
-    PointValue getValue(int index) {
+    public PointValue getValue(int index) {
         return classifyValue(index, rawValues[index]);
     }
 

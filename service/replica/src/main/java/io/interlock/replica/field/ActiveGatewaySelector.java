@@ -2,13 +2,17 @@ package io.interlock.replica.field;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.protocol.gateway.ConnectionState;
 import io.interlock.protocol.gateway.ConnectionState.Phase;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,12 @@ final class ActiveGatewaySelector {
     private static final long MIN_BACKOFF_NS = SECONDS.toNanos(10);
 
     private static final long MAX_BACKOFF_NS = SECONDS.toNanos(40);
+
+    /** A gateway that has run for this long is not about to be restarted again. */
+    private static final long BALANCING_DELAY_NS = MINUTES.toNanos(5);
+
+    /** Leaves the successor a second for its first poll. */
+    private static final long BALANCING_MARGIN_MS = 1_300;
 
     private final Environment environment;
     private final Map<String, Member> membersByGateway = new TreeMap<>();
@@ -95,6 +105,10 @@ final class ActiveGatewaySelector {
         boolean mayActivateGateway(String gateway, String station);
 
         boolean hasFailedDisk(String gateway);
+
+        boolean isHandedOverTo(String gateway, String station);
+
+        void sendSuccessor(String owner, String successor, String station);
 
         void sendLinkTest(String gateway, String station);
 
@@ -217,6 +231,33 @@ final class ActiveGatewaySelector {
                 && !hasForeignMaster()
                 && membersByGateway.values().stream()
                         .allMatch(member -> member.equals(active) || member.isDeactivationSent);
+    }
+
+    /**
+     * Offers the owner a handover to the gateway that a hash of both ids prefers, which spreads the outstations. The owner ignores it
+     * unless the profile attests continuity. A proxy stays, because its SCADA would have to reconnect.
+     */
+    void balanceOwner(long nowNs) {
+        Member active = findActiveMember();
+        if (active == null
+                || !active.usesGrants
+                || isProxied
+                || !isSettled()
+                || !environment.isStationFresh(stations.getFirst(), BALANCING_MARGIN_MS)) {
+            return;
+        }
+        Member preferred = Collections.max(
+                membersByGateway.values(),
+                Comparator.comparingLong(
+                        member -> new SplittableRandom(Objects.hash(member.gateway, stations.getFirst())).nextLong()));
+        if (preferred.phase == Phase.STANDBY
+                && preferred.usesGrants
+                && nowNs - preferred.startNs >= BALANCING_DELAY_NS
+                && environment.canReceiveGrant(preferred.gateway)
+                && !environment.hasFailedDisk(preferred.gateway)
+                && !environment.hasSlowerUplink(preferred.gateway, active.gateway)) {
+            environment.sendSuccessor(active.gateway, preferred.gateway, stations.getFirst());
+        }
     }
 
     /** Activates a standby, despite any backoff if {@code isOpening}, and returns since when a gateway is starting, if one is. */
@@ -418,7 +459,9 @@ final class ActiveGatewaySelector {
                 .filter(member -> member.phase == Phase.STANDBY
                         && environment.canReceiveGrant(member.gateway)
                         && environment.mayActivateGateway(member.gateway, stations.getFirst()))
-                .min(Comparator.<Member, Boolean>comparing(member -> environment.hasFailedDisk(member.gateway))
+                .min(Comparator.<Member, Boolean>comparing(
+                                member -> !environment.isHandedOverTo(member.gateway, stations.getFirst()))
+                        .thenComparing(member -> environment.hasFailedDisk(member.gateway))
                         .thenComparing((first, second) -> Long.signum(first.startNs - second.startNs)))
                 .orElse(null);
     }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private static final long REPORT_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
 
+    /** A pass over the selectors takes a heartbeat for each, but at least a minute. */
+    private static final int MIN_BALANCING_PERIOD = 600;
+
     private final EventLoop loop;
     private final Sequencer sequencer;
     private final Map<String, GatewaySession> sessionByGateway;
@@ -44,6 +47,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final Map<String, Long> abandonTimesNsByStation = new HashMap<>();
 
     private long startNs;
+    private long balancingCount;
 
     /** A session that has reported its connections, and has been responsive since {@code startNs}. */
     private record Contact(GatewaySession session, long startNs) {}
@@ -115,6 +119,14 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         unsettledSelectors.forEach(selector -> selector.updateSelection(nowNs));
         unsettledSelectors.removeIf(ActiveGatewaySelector::isSettled);
         flushActivations();
+    }
+
+    /** Call it once in each heartbeat interval. */
+    void balanceNextOwner() {
+        int index = (int) (balancingCount++ % Math.max(MIN_BALANCING_PERIOD, selectors.size()));
+        if (index < selectors.size()) {
+            selectors.get(index).balanceOwner(loop.getMonotonicTimeNs());
+        }
     }
 
     /** Returns whether the term is so new that a running gateway may not have reached its leader yet. */
@@ -204,6 +216,19 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     public boolean hasFailedDisk(String gateway) {
         Alarm alarm = sequencer.getSpeculativeState().findAlarm(AlarmCode.GATEWAY_DISK_FAILED, Alarm.NO_STATION);
         return alarm != null && alarm.elements().contains(gateway);
+    }
+
+    @Override
+    public boolean isHandedOverTo(String gateway, String station) {
+        return owners.isHandedOverTo(gateway, station);
+    }
+
+    @Override
+    public void sendSuccessor(String owner, String successor, String station) {
+        GatewaySession session = sessionByGateway.get(owner);
+        if (session != null) {
+            owners.trySendSuccessor(session, successor, station);
+        }
     }
 
     @Override

@@ -506,6 +506,7 @@ public final class GatewayEndpoint {
         if (leadership != null) {
 
             leadership.activeGateways().updateSelections();
+            leadership.activeGateways().balanceNextOwner();
             leadership.eventLogs().countHeartbeat();
             if (!leadership.activeGateways().isAwaitingGateways()) {
                 leadership.proxyRequests().cancelAbandonedSelections();

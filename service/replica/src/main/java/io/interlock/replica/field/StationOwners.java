@@ -94,22 +94,28 @@ final class StationOwners {
     void sendSuccessors(GatewaySession owner, GatewayToReplica.HandoverRequest request) {
         for (String station : request.stations()) {
             for (GatewaySession session : sessionByGateway.values()) {
-                ConnectionState connection = connectionsByGateway
-                        .getOrDefault(session.getGatewayId(), Map.of())
-                        .get(station);
                 if (!session.equals(owner)
                         && session.isResponsive()
-                        && connection != null
-                        && connection.phase() == ConnectionState.Phase.STANDBY) {
-                    owner.sendMessage(new ReplicaToGateway.Successor(
-                            station,
-                            session.getGatewayId(),
-                            requireNonNull(connection.ownerConnectionEpoch()),
-                            sequencer.getSpeculativeState().getLogTimeMs()));
+                        && trySendSuccessor(owner, session.getGatewayId(), station)) {
                     break;
                 }
             }
         }
+    }
+
+    /** Returns false unless {@code successor} is a standby of {@code station}. */
+    boolean trySendSuccessor(GatewaySession owner, String successor, String station) {
+        ConnectionState connection =
+                connectionsByGateway.getOrDefault(successor, Map.of()).get(station);
+        if (connection == null || connection.phase() != ConnectionState.Phase.STANDBY) {
+            return false;
+        }
+        owner.sendMessage(new ReplicaToGateway.Successor(
+                station,
+                successor,
+                requireNonNull(connection.ownerConnectionEpoch()),
+                sequencer.getSpeculativeState().getLogTimeMs()));
+        return true;
     }
 
     /** Makes {@code gateway} the owner of the stations of some outstations, and sends it {@code activation} after the commit. */
@@ -176,7 +182,7 @@ final class StationOwners {
         }
     }
 
-    private boolean isHandedOverTo(String gateway, String station) {
+    boolean isHandedOverTo(String gateway, String station) {
         StationOwner owner = sequencer.getSpeculativeState().getOwnership().findOwner(station);
         return owner != null && owner.handover() != null && owner.gateway().equals(gateway);
     }

@@ -98,6 +98,12 @@ abstract class AbstractOwnerTest {
                 cluster.group.findLeader().orElseThrow().getService().submitRequest(new Submission("alice", request)));
     }
 
+    Decision dispatchPermit(String permitId) {
+        Submission dispatch = new Submission("alice", new Request.Dispatch("dispatch", permitId));
+        return (Decision)
+                cluster.group.awaitResult(cluster.group.getLeader().getService().submitRequest(dispatch));
+    }
+
     /** Returns the action, cause and certainty of each movement of {@code device}. */
     List<String> describeMovements(String device) {
         return cluster.log.listChanges(Movement.class).stream()

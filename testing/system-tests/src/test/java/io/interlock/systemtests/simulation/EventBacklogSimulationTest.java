@@ -7,8 +7,6 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
-import io.interlock.core.api.Request;
-import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,8 +65,6 @@ class EventBacklogSimulationTest extends AbstractOwnerTest {
     private Decision dispatchPermit(Decision permit, long waitMs) {
         cluster.runForMs(waitMs);
         assertThat(isFresh()).isTrue();
-        Submission dispatch = new Submission("alice", new Request.Dispatch("dispatch", permit.permitId()));
-        return (Decision)
-                cluster.group.awaitResult(cluster.group.getLeader().getService().submitRequest(dispatch));
+        return dispatchPermit(permit.permitId());
     }
 }

@@ -103,7 +103,7 @@ public final class StreamApplier {
         for (StreamBatch.Mark mark : batch.marks()) {
             StationOwner owner = table.findOwner(mark.station());
             if (owner != null && owner.hasStream(gateway, runId, mark.streamId())) {
-                writer.applyWatermark(mark.station(), gateway, mark.watermark());
+                writer.applyWatermark(mark.station(), gateway, mark.watermark(), mark.hasReadings());
                 table.storeBacklog(mark.station(), mark.eventsLogTimeMs());
             }
         }
@@ -233,7 +233,7 @@ public final class StreamApplier {
         }
     }
 
-    /** The station is unknown until the successor's first poll, but keeps its releases. */
+    /** The readings remain as old as their watermark, until the successor reports its own and the changes in between. */
     private void applyHandover(StationOwner owner, StreamRecord.Handover handover) {
         String station = owner.station();
         int pointCount = model.getStationPoints(model.getStations().requireIndex(station))
@@ -248,7 +248,6 @@ public final class StreamApplier {
                     owner.contradictions(),
                     handover,
                     owner.recentStreamIds()));
-            writer.applyGap(station);
         } else {
             table.storeOwner(owner.withStream(null));
         }

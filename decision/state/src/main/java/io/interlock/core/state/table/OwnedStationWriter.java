@@ -1,5 +1,7 @@
 package io.interlock.core.state.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.Quarantine;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
@@ -51,10 +53,11 @@ public final class OwnedStationWriter {
     }
 
     public boolean hasReadings(String stationId) {
-        return stations.getStream(model.getStations().requireIndex(stationId)).isContiguous();
+        StationStream stream = stations.getStream(model.getStations().requireIndex(stationId));
+        return stream.isContiguous() && stream.watermark() != null;
     }
 
-    /** Commands can be delivered once the stream has a watermark. */
+    /** Commands can be delivered once the stream has a mark. After a handover, the readings keep their age. */
     public void startStream(String stationId, long streamId, long maxCommandDelayMs) {
         int station = model.getStations().requireIndex(stationId);
         StationStream previous = stations.getStream(station);
@@ -65,7 +68,7 @@ public final class OwnedStationWriter {
                         streamId,
                         0,
                         previous.lastDataMs(),
-                        null,
+                        previous.isContiguous() ? previous.watermark() : null,
                         previous.gateways(),
                         previous.pendingDevices(),
                         null,
@@ -84,6 +87,9 @@ public final class OwnedStationWriter {
     }
 
     public void startQuarantine(String stationId, StreamRecord.QuarantineStarted started) {
+        if (hasReadings(stationId) && started.fenceMs() + started.cacheAgeMs() == 0) {
+            return;
+        }
         String cause = switch (started.cause()) {
             case NEW_CONNECTION -> "a new connection to a gateway";
             case OVERFLOW -> "an overflow of its event queue";
@@ -108,9 +114,20 @@ public final class OwnedStationWriter {
         stations.setStream(station, stations.getStream(station).withQuarantine(quarantine), transaction);
     }
 
-    public void applyWatermark(String stationId, String gateway, Watermark watermark) {
+    /** Without {@code hasReadings}, {@code mark} only relates the clocks. */
+    public void applyWatermark(String stationId, String gateway, Watermark mark, boolean hasReadings) {
         int station = model.getStations().requireIndex(stationId);
         StationStream stream = stations.getStream(station);
+        Watermark watermark = mark;
+        if (!hasReadings && hasReadings(stationId)) {
+            // These are still the readings from before a handover.
+            long logTimeMs = requireNonNull(stream.watermark()).logTimeMs();
+            watermark = new Watermark(
+                    mark.term(),
+                    logTimeMs,
+                    mark.stationClockMs() - (mark.logTimeMs() - logTimeMs),
+                    mark.clockSampleLogTimeMs());
+        }
         // The report of the link travels separately, and may follow.
         if (!gateway.equals(stream.activeGateway())) {
             stations.setStream(station, stream.withActiveGateway(gateway), transaction);
