@@ -48,8 +48,15 @@ the start itself, or for a `shared` queue the previous owner's lease of 2 s plus
 A takeover costs the fence plus C, and an upgrade should not. For an `exclusive` RTU, the successor first opens its connection without starting it.
 The owner waits until no command runs and a later poll is answered, which proves that nobody else has started. It then logs a `Handover` with its
 retained events, and acknowledges nothing more, so the RTU repeats the rest. The successor continues without a quarantine only on that same connection.
-An answered poll was chosen over STOPDT, because it needs nothing new from the driver or the RTU. The station is still unknown until the successor's first poll,
-which voids its permits but keeps its releases.
+An answered poll was chosen over STOPDT, because it needs nothing new from the driver or the RTU. 
+
+The previous owner's readings remain, and age with their watermark, until the successor's first poll. The replicas compare the two sets, which hides a change and change back.
+So the successor first reports as unknown each point whose events have shown another value, or, as a listening standby, have changed it since 2 s before the last watermark. An owner with an event backlog does not hand over.
+The first version made the station unknown in between, for under 0.2 s, which voided its permits. The Python model predates this; `HandoverSimulationTest` and the random faults cover it.
+
+**Spreading the owners.** A hash of the gateway's and the station's id prefers one gateway, and the leader offers it a handover after 5 minutes as a standby. Counting the stations of each gateway
+would balance exactly, but needs state and moves more stations when a gateway is added. A proxied station stays, because its SCADA would reconnect, and so does one without attested continuity,
+because a takeover costs a quarantine. The price is that no command can be delivered between the two owners, for about three round trips.
 
 A `perConnection` RTU hands over to its [listening standby](#what-the-first-version-lost). A `shared` RTU has no handover, and neither has one whose `exclusive` is only the default:
 nobody has attested that it repeats events. A handover expires after 8 s of log time, because a restarted gateway may start without a leader after 10 s.
@@ -94,6 +101,27 @@ The gateway reports no event that repeats its previous one; before, each refresh
 | t1 runs only while a frame is unacknowledged, so a dead owner's connection could outlast the fence by t3 | On `shared`, the latest frame is never acknowledged. With w = 1 the fence includes t3 |
 | Discarding a retained event after two different ones before the fence also discarded that of an ordinary movement | Only an older tag shows that a shared queue has reordered them |
 | A gap discarded the readings that permits retain; a stream without a command delay passed for a station link; a handover forgot undecodable data | Each is fixed where it arose |
+
+### Needless takeovers
+
+The 200-fault check failed `RECOVERY` twice after `HOLD_DISPATCHES`, which blocks all messages from the replicas to the gateways. Its record is gone, but a new run of 60 faults showed takeovers of whole gateways without a need:
+
+| Trace | Fix | Test |
+| --- | --- | --- |
+| Each gateway closes its connection after 3 s without progress. The leader granted all stations of the first to the second, 33 ms before that closed too. After the fault they had new connections, SCADA interrogations and quarantines. | A keep-alive states the age of the oldest unanswered one, and from 2 s on its gateway gets no grant | `standbyThatDoesNotHearTheLeaderGetsNoGrant` |
+| After a pause of both gateways, the standby took its own pause for a lost quorum, and started 15 connections for the SCADA within 1 ms | A gateway is leaderless only 1 s after it has resumed | `resumedStandbyDoesNotStartForTheScada` |
+
+### The station link's reports
+
+A trip and reclose was lost if the only gateway that had received it reached no replica and was killed.
+
+| Option | Verdict |
+| --- | --- |
+| Record streams for the station link too | It would delete about 600 lines, but replaces the path of every update, and the deduplication of two gateways. Not built. |
+| A record that wraps a report | Every gateway would need the owner path, and the log would get each report twice. Not built. |
+| **Save the uncommitted reports once no commit has come for 200 ms** | Chosen (`ReportLog`). The next process sends them like a resend, so the replicas and the log's format are unchanged, and nothing is written while commits arrive. |
+
+The station link has no acknowledgement that could wait for the disk, so the last 0.4 s before a kill are still lost, and count as a gap. Reports of another catalog are dropped.
 
 ### Uncommitted contradictions
 

@@ -1,7 +1,13 @@
 # false-trip: A commanded IEC 104 opening is recorded as a trip (open)
 
 **Since 5.0.0,** only the first case below is open, and only if the event lacks the cause 11. Its expected failure is `MovementCauseSimulationTest.recordsAnOpeningByItsCauseIfItsGatewayIsKilledBeforeTheConfirmation`.
-On [the owner path](../field-path.md), the second passes as `attributesAnOpeningAtALaggingStation`. The rest describes the path of 4.0.0.
+On [the owner path](../field-path.md), the second passes as `attributesAnOpeningAtALaggingStation`. It cannot be fixed: a trip beside a lost execute gives the same frames.
+
+A fault check of 60 faults on 30 mixed RTUs recorded 70 commanded openings as trips. Many were openings in a quarantine, where no reply shows the original position.
+An event of travel after the acceptance now proves the command, if the last poll found the queue empty (`attributesAnOpeningInAQuarantineByItsTravel`). An event of the open position alone
+does not, because it can be a refresh after a trip that the cache hides. Most others were at lagging stations that operate on the select, which the specification counts as trips.
+
+The rest describes the path of 4.0.0.
 
 **Found by** the model-run recorded check, in three cases of two runs with faults, and by the model-run test of the core without a fault (core-151).
 

@@ -1,6 +1,6 @@
 # A gateway takeover lost a trip and reclose (history-2, orders-18)
 
-**Since 5.0.0,** two cases are open. The first under [Open](#open) applies only to gateways of 4.0.0 during an upgrade, and the second only to a station link, which has no write-ahead log.
+**Since 5.0.0,** only the first case under [Open](#open) remains, for gateways of 4.0.0 during an upgrade. The second is fixed: a gateway [saves the reports of its station links](../field-path.md#the-station-links-reports).
 [The owner path](../field-path.md) replaces the rest for IEC 104. `UnloggedReports` is gone, and its test became `MovementSimulationTest.recordsATripThatOnlyTheStandbyHasReceived`.
 
 Found by the model-run tests of recorded histories and of orders. While the followed IEC 104 gateway hung or was cut off, a trip and reclose

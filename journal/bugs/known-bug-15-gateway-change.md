@@ -1,6 +1,6 @@
 # Known bug 15: A change of gateway left commands IN_DOUBT, and voids issued permits (partly open)
 
-**Since 5.0.0,** a takeover on [the owner path](../field-path.md) still voids the permits, and ends the releases. A replaced owner closes its connection without reading the confirmation
+**Since 5.0.0,** a [planned handover](../field-path.md#planned-handover) keeps the permits (`HandoverSimulationTest`). Any other takeover voids them, and ends the releases. A replaced owner closes its connection without reading the confirmation
 of a running command, which can then stay IN_DOUBT. The fix below is that of 4.0.0.
 
 **Found by** the project's own fault simulation.

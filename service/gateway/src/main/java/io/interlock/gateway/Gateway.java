@@ -15,6 +15,7 @@ import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.gateway.uplink.DiagnosisReporter;
+import io.interlock.gateway.uplink.ReportLog;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -46,7 +47,7 @@ public final class Gateway implements AutoCloseable {
      * @param plainNetwork reaches the dialed stations that have no TLS
      * @param random must not repeat its values after a restart
      * @param wallClock used only for the time tags of commands and events
-     * @param recordDisk holds the write-ahead log, and is used only with dialed stations
+     * @param recordDisk holds the write-ahead log, and the saved reports of the station links
      */
     public record Environment(
             EventLoop uplinkLoop,
@@ -72,7 +73,7 @@ public final class Gateway implements AutoCloseable {
         List<StationSetup> setups =
                 new ArrayList<>(StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
         setups.addAll(StationSetups.describeStations(dnp3Outstations, dnp3 == null ? null : dnp3.proxy()));
-        Uplink uplink = new Uplink(uplinkLoop, queue, metrics, setups);
+        Uplink uplink = new Uplink(uplinkLoop, queue, metrics, setups, new ReportLog(environment.recordDisk().storage(), environment.recordDisk().executor()));
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
         uplink.addListener(diagnoses);
 

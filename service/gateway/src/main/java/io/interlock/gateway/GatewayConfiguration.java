@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of a gateway's configuration file. Addresses are {@code host:port}, and paths are relative to the file.
  *
- * @param dataDirectory holds the write-ahead log of the IEC 104 and DNP3 stations
+ * @param dataDirectory holds the saved reports of the station links, and the write-ahead log of the IEC 104 and DNP3 stations
  * @param stationAddress where the gateway accepts station links
  * @param replicas the address at which each replica accepts gateways, by replica id
  * @param metricsAddress where the gateway serves {@code /metrics}, or null for no endpoint

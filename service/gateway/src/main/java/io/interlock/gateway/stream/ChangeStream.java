@@ -43,6 +43,7 @@ public final class ChangeStream {
     private @Nullable StationPoints catalogEntry;
     private long sequence;
     private long nextFromSequence;
+    private long copiedSequence;
     private long freshAtNs;
     private long stationClockMs;
     private boolean hasWatermark;
@@ -240,6 +241,28 @@ public final class ChangeStream {
 
         isQueuedAsUrgent = false;
         return !isEnded;
+    }
+
+    /** Returns the unsent events since the last call, which remain unsent. Returns null if they have no change, or follow a gap. */
+    public synchronized @Nullable StationReport copyUnsentEvents() {
+        long fromSequence = Math.max(nextFromSequence, copiedSequence);
+        if (hasGap || unsentChanges.isEmpty() || unsentChanges.getLast().sequence() <= fromSequence) {
+            return null;
+        }
+        copiedSequence = sequence;
+        return new StationReport(
+                header.station(),
+                header.epoch(),
+                fromSequence,
+                sequence,
+                null,
+                unsentChanges.stream()
+                        .filter(change -> change.sequence() > fromSequence)
+                        .toList(),
+                unsentCommands.stream()
+                        .filter(command -> command.sequence() > fromSequence)
+                        .toList(),
+                null);
     }
 
     private List<CommandReport> listAllCommandReports() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The one stream of each station that this gateway reports, and the link changes that are still to be reported. */
 final class ActiveStreams {
@@ -70,6 +71,12 @@ final class ActiveStreams {
             }
         }
         return reports;
+    }
+
+    Stream<StationReport> copyUnsentEvents() {
+        return streamsByStation.values().stream()
+                .map(ChangeStream::copyUnsentEvents)
+                .filter(Objects::nonNull);
     }
 
     List<LinkState> drainChangedLinks() {

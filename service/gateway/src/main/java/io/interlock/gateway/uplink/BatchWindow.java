@@ -4,6 +4,7 @@ import io.interlock.core.api.telemetry.StationReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The batches that were sent and are not yet committed. While the window is full, changes wait in their streams, so a
@@ -17,6 +18,7 @@ final class BatchWindow {
 
     private final Deque<SentBatch> batches = new ArrayDeque<>();
     private long lastBatchId;
+    private long lastCopiedBatchId;
     private int itemCount;
 
     private record SentBatch(long batchId, List<StationReport> reports, int itemCount) {}
@@ -52,6 +54,17 @@ final class BatchWindow {
         batches.add(new SentBatch(++lastBatchId, reports, batchItemCount));
         itemCount += batchItemCount;
         return lastBatchId;
+    }
+
+    /** Returns the changes and command results of the batches that were added since the last call. */
+    Stream<StationReport> copyNewEvents() {
+        long firstBatchId = lastCopiedBatchId + 1;
+        lastCopiedBatchId = lastBatchId;
+        return batches.stream()
+                .filter(batch -> batch.batchId() >= firstBatchId)
+                .flatMap(batch -> batch.reports().stream())
+                .filter(report -> report.snapshot() == null && report.hasData())
+                .map(report -> report.withWatermark(null));
     }
 
     void removeCommitted(long batchId) {

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Uplink implements LeaderChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
     private static final int MAX_BATCH_ITEMS = 4096;
+    private static final String REPORT_LOG_KEY = "report log";
 
     /** Watermarks alone wait this long for a batch, because every batch costs the replicas a log entry. */
     private static final long WATERMARK_BATCH_INTERVAL_NS = MILLISECONDS.toNanos(25);
@@ -52,7 +54,11 @@ public final class Uplink implements LeaderChannel {
 
     private static final long LEADERLESS_TIMEOUT_NS = SECONDS.toNanos(1);
 
+    /** Without a commit for this long, the uncommitted changes are saved, and again at this interval. */
+    private static final long SAVE_INTERVAL_NS = MILLISECONDS.toNanos(200);
+
     private final EventLoop loop;
+    private final ReportLog reportLog;
     private final GatewayMetrics metrics;
     private final ActiveStreams streams;
     private final SetupReporter setupReporter;
@@ -95,7 +101,9 @@ public final class Uplink implements LeaderChannel {
         }
     }
 
-    public Uplink(EventLoop loop, StreamQueue queue, GatewayMetrics metrics, List<StationSetup> setups) {
+    public Uplink(
+            EventLoop loop, StreamQueue queue, GatewayMetrics metrics, List<StationSetup> setups, ReportLog reportLog) {
+        this.reportLog = reportLog;
         setupReporter = new SetupReporter(setups);
         this.loop = loop;
         lastLeaderMessageNs = loop.getMonotonicTimeNs();
@@ -115,6 +123,7 @@ public final class Uplink implements LeaderChannel {
         lastProgressNs = loop.getMonotonicTimeNs();
         tasks.add(loop.schedulePeriodically(batchIntervalNs, this::flushIfDue));
         tasks.add(loop.schedulePeriodically(KEEP_ALIVE_INTERVAL_NS, this::checkConnections));
+        tasks.add(loop.schedulePeriodically(SAVE_INTERVAL_NS, this::saveUncommittedReports));
     }
 
     /** Closes all connections. Call it on the event loop. */
@@ -292,10 +301,25 @@ public final class Uplink implements LeaderChannel {
         barriers.unassignBatches();
         streams.resendLinksAndWatermarks();
         sendBatch(target, List.of(), true, streams.drainChangedLinks());
-        uncommitted.stream()
+        Stream.concat(reportLog.drainRecoveredBatches(cluster.catalogId()).stream(), uncommitted.stream())
                 .filter(reports -> !reports.isEmpty())
                 .forEach(reports -> sendBatch(target, reports, false, List.of()));
+        if (!reportLog.isEmpty()) {
+            runAfterCommit(REPORT_LOG_KEY, reportLog::deleteFiles);
+        }
         flushStreams(target);
+    }
+
+    private void saveUncommittedReports() {
+        if (loop.getMonotonicTimeNs() - lastProgressNs < SAVE_INTERVAL_NS) {
+            return;
+        }
+        List<StationReport> reports = Stream.concat(window.copyNewEvents(), streams.copyUnsentEvents())
+                .toList();
+        if (!reports.isEmpty()) {
+            reportLog.saveReports(cluster.catalogId(), reports);
+            runAfterCommit(REPORT_LOG_KEY, reportLog::deleteFiles);
+        }
     }
 
     private void flushIfDue() {

@@ -10,7 +10,7 @@ import io.interlock.core.api.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.simulator.rtu.OutstationBehavior;
-import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,10 +55,9 @@ class HandoverSimulationTest extends AbstractOwnerTest {
                 .containsExactly(ReasonCode.SECTION_CHANGED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"exclusive, true", "shared, false"})
-    void restartedGatewayGetsItsShareBackOnlyByAHandover(String eventQueue, boolean isHandedBack) {
-        startCluster(1, Map.of("eventQueue", eventQueue));
+    @Test
+    void restartedGatewayGetsItsShareBackAfterFiveMinutes() {
+        startCluster();
         String preferred = "g2";
         cluster.getGatewayProcess(preferred).kill();
         cluster.runForMs(3_000);
@@ -67,9 +66,9 @@ class HandoverSimulationTest extends AbstractOwnerTest {
 
         assertStaysFresh(270_000);
         assertThat(getOwner()).isNotEqualTo(preferred);
-        assertStaysFresh(100_000);
+        assertStaysFresh(95_000);
 
-        assertThat(getOwner().equals(preferred)).isEqualTo(isHandedBack);
+        assertThat(getOwner()).isEqualTo(preferred);
     }
 
     private String issuePermit(boolean isExclusive) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.Action;
-import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.simulator.rtu.OutstationBehavior;
@@ -106,12 +105,8 @@ class MovementSimulationTest {
         cluster.runForMs(20_000);
         assertThat(cluster.hasFreshLeader()).isTrue();
 
-        List<Action> actions = listActions(cluster, station);
-        if (isGatewayKilled && station.equals("C")) {
-            KnownBugs.expectFailure("history-2", () -> assertThat(actions).containsExactly(Action.OPEN, Action.CLOSE));
-        } else {
-            assertThat(actions).containsExactly(Action.OPEN, Action.CLOSE);
-        }
+        assertThat(listActions(cluster, station)).containsExactly(Action.OPEN, Action.CLOSE);
+        assertThat(cluster.getGatewayDisk("g1").copyFiles().keySet()).noneMatch(name -> name.startsWith("reports-"));
     }
 
     private static List<Action> listActions(SimulatedCluster cluster, String station) {

@@ -9,6 +9,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.simulator.rtu.OutstationBehavior;
@@ -243,6 +244,32 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
                 cluster.getGatewayProcess(owner).kill();
             }
             case ISOLATE -> {}
+        }
+    }
+
+    /** A station with a queue for each connection repeats nothing, and a standby keeps its events in memory. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsATripThatOnlyTheStandbyHasReceived(boolean isStandbyKilled) {
+        startCluster();
+        cluster.runForMs(2_000);
+        String standby = getStandby();
+        cluster.getGatewayProcess(getOwner()).powerOff();
+        tripAndReclose(100);
+        cluster.runForMs(100);
+        if (isStandbyKilled) {
+            cluster.getGatewayProcess(standby).kill();
+            cluster.startGateway(standby);
+        }
+        cluster.runForMs(10_000);
+
+        assertThat(isFresh()).isTrue();
+        if (isStandbyKilled) {
+            KnownBugs.expectFailure(
+                    "trips-lost-during-faults",
+                    () -> assertThat(describeMovements(BREAKER)).hasSize(2));
+        } else {
+            assertThat(describeMovements(BREAKER)).hasSize(2);
         }
     }
 }
