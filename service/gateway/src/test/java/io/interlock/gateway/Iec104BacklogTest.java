@@ -61,12 +61,30 @@ class Iec104BacklogTest extends AbstractIec104Test {
         station.sendEncodedAsdu(HexFormat.of().parseHex("04010300050001000002000000"));
         runForMs(100);
 
-        leader.sendMessage(new ReplicaToGateway.Successor("A", "g2", 1, 0));
-
-        runForMs(9_500);
+        offerSuccessorForMs(9_500);
         assertThat(leader.listRecords(StreamRecord.Handover.class)).isEmpty();
-        runForMs(1_500);
+        offerSuccessorForMs(1_500);
         assertThat(leader.listRecords(StreamRecord.Handover.class)).hasSize(1);
+    }
+
+    /** The replicas would let such a handover expire, which costs a takeover. */
+    @Test
+    void discardsAnOldOfferOfASuccessor() {
+        station.sendEncodedAsdu(HexFormat.of().parseHex("04010300050001000002000000"));
+        runForMs(100);
+
+        offerSuccessorForMs(100);
+        runForMs(12_000);
+
+        assertThat(leader.listRecords(StreamRecord.Handover.class)).isEmpty();
+    }
+
+    /** The leader answers each request of a stopping gateway. */
+    private void offerSuccessorForMs(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+            leader.sendMessage(new ReplicaToGateway.Successor("A", "g2", 1, 0));
+            runForMs(100);
+        }
     }
 
     @Test
