@@ -73,7 +73,14 @@ public final class Gateway implements AutoCloseable {
         List<StationSetup> setups =
                 new ArrayList<>(StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
         setups.addAll(StationSetups.describeStations(dnp3Outstations, dnp3 == null ? null : dnp3.proxy()));
-        Uplink uplink = new Uplink(uplinkLoop, queue, metrics, setups, new ReportLog(environment.recordDisk().storage(), environment.recordDisk().executor()));
+        Uplink uplink = new Uplink(
+                uplinkLoop,
+                queue,
+                metrics,
+                setups,
+                new ReportLog(
+                        environment.recordDisk().storage(),
+                        environment.recordDisk().executor()));
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
         uplink.addListener(diagnoses);
 

@@ -2,7 +2,6 @@ package io.interlock.gateway.command;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
-import io.interlock.gateway.driver.StationProfile;
 import java.util.List;
 
 /** What a command reads from its station's connection, and reports to its stream. Values are those of {@code RawValue}. */
@@ -14,8 +13,6 @@ public interface CommandedStation {
         /** The stream reports the event as a movement, although no reply may have confirmed it. */
         void onReportedEvent(int rawValue);
     }
-
-    StationProfile getProfile();
 
     /** Returns the value that the stream reports. */
     int getRawValue(String device);

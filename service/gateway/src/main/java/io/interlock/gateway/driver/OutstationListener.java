@@ -17,8 +17,8 @@ public interface OutstationListener {
     /** Returns the listener for the current connection's commands. */
     CommandListener getCommandListener();
 
-    /** Data transfer, which was requested at {@code startRequestNs}, has started, and the model has {@code station}. */
-    StationListener onStationStart(String station, long startRequestNs);
+    /** Data transfer has started, and the model has {@code station}. */
+    StationListener onStationStart(String station);
 
     /** Receives an event that precedes the first catalog, and so {@link #onStationStart}. */
     void onEarlyEvent(

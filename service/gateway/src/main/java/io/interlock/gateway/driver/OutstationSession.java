@@ -1,6 +1,5 @@
 package io.interlock.gateway.driver;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -233,10 +232,7 @@ public abstract class OutstationSession extends DriverSession implements Station
     }
 
     private void startStation(String stationId, long nowNs) {
-        addStation(
-                stationIds.indexOf(stationId),
-                interpreter.onStationStart(stationId, requireNonNull(startRequestTimeNs)),
-                nowNs);
+        addStation(stationIds.indexOf(stationId), interpreter.onStationStart(stationId), nowNs);
     }
 
     private String describeStartSettings() {

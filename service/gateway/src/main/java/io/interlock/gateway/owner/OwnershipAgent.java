@@ -186,7 +186,7 @@ public final class OwnershipAgent implements OutstationListener {
     }
 
     @Override
-    public StationListener onStationStart(String station, long startRequestNs) {
+    public StationListener onStationStart(String station) {
         if (requireNonNull(connection).isListening()) {
             StandbyListener standby = standbyListenersByStation.computeIfAbsent(
                     station,

@@ -18,7 +18,6 @@ import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.ObjectListener;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.gateway.driver.StationListener;
-import io.interlock.gateway.driver.StationProfile;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.CommonAddressAlarm;
 import io.interlock.gateway.stream.GatewayAlarms;
@@ -353,11 +352,6 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     @Override
     public void onRemoval() {
         endStream(new StreamRecord.Ended());
-    }
-
-    @Override
-    public StationProfile getProfile() {
-        return layout.profile();
     }
 
     @Override

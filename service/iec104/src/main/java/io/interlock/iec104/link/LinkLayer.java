@@ -131,11 +131,6 @@ public final class LinkLayer {
         return receivedCount;
     }
 
-    /** Returns the number of received I-frames that this end has acknowledged. */
-    public long getAcknowledgedReceiveCount() {
-        return receivedCount - unacknowledgedReceiveTimesNs.size();
-    }
-
     /** Returns true if w received I-frames are unacknowledged, so that the peer's window may be about to close. */
     public boolean isAcknowledgementDue() {
         return unacknowledgedReceiveTimesNs.size() >= parameters.w();
