@@ -12,6 +12,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.iec104.link.LinkParameters;
@@ -420,6 +421,7 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
 
         cluster.dropStationLinks("A", successor);
 
+        assertThat(waitUntil(() -> !isFresh())).isLessThanOrEqualTo(StationLink.MAX_AGE_MS);
         assertThat(waitUntil(this::isFresh)).isGreaterThan(5_000);
     }
 
