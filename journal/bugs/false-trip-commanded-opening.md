@@ -4,7 +4,8 @@
 On [the owner path](../field-path.md), the second passes as `attributesAnOpeningAtALaggingStation`. It cannot be fixed: a trip beside a lost execute gives the same frames.
 
 A fault check of 60 faults on 30 mixed RTUs recorded 70 commanded openings as trips. Many were openings in a quarantine, where no reply shows the original position.
-An event of travel after the acceptance now proves the command, if the last poll found the queue empty (`attributesAnOpeningInAQuarantineByItsTravel`). An event of the open position alone
+An event of travel after the acceptance now proves the command, if the last poll found no backlog (`attributesAnOpeningInAQuarantineByItsTravel`). The first version demanded an idle line, which no station of the fault check ever has:
+its 200 faults still had 105 such trips at the two stations with a cache of 5 s. An event of the open position alone
 does not, because it can be a refresh after a trip that the cache hides. Most others were at lagging stations that operate on the select, which the specification counts as trips.
 
 The rest describes the path of 4.0.0.

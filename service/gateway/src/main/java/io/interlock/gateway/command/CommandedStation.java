@@ -23,7 +23,7 @@ public interface CommandedStation {
     /** Returns true if each contact's latest event has {@code rawValue}, and no later one was lost or queued at the last poll. */
     boolean hasCurrentEvent(String device, int rawValue);
 
-    /** Returns true in a quarantine whose backlog has ended: replies do not count yet, but each further event is a new one. */
+    /** Returns true if a recent poll has shown no backlog of events, so that each further one is new. That can hold in a quarantine. */
     boolean hasOnlyCurrentEvents();
 
     /** Returns the counts of each contact. */

@@ -32,7 +32,7 @@ final class MovementEvidence {
     /** Until when an event of the target position is attributed, if only an event showed the original position. */
     private long eventDeadlineMs = Long.MIN_VALUE;
 
-    /** Until when an event of travel proves the command's movement, if a quarantine hides the original position. */
+    /** Until when an event of travel proves the command's movement, if a quarantine or a cache hides the original position. */
     private long travelDeadlineMs = Long.MIN_VALUE;
 
     /** True if the switch was in its original position when the select was confirmed, and the execute is unconfirmed. */
@@ -154,7 +154,8 @@ final class MovementEvidence {
         boolean awaitsEvent =
                 !explainsMovement && station.isFresh(nowMs) && station.hasCurrentEvent(device, originalPosition);
         eventDeadlineMs = awaitsEvent ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
-        boolean awaitsTravel = station.hasOnlyCurrentEvents() && station.hasLatestValue(device, originalPosition);
+        boolean awaitsTravel =
+                !explainsMovement && station.hasOnlyCurrentEvents() && station.hasLatestValue(device, originalPosition);
         travelDeadlineMs = awaitsTravel ? nowMs + MAX_EVENT_DELAY_MS : Long.MIN_VALUE;
     }
 

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * <em>quarantine</em>: it has no readings until a poll that was sent at least {@code maxCacheAgeMs} after the gap and the fence.
  */
 final class ReadingInterpreter implements StationListener, CommandedStation {
+    /** How long a driver needs after a gap to notice a backlog. */
+    private static final long BACKLOG_DETECTION_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
     private final PointLayout layout;
     private final RecordStream stream;
     private final CommandTracker commands;
@@ -64,7 +67,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private long quarantineEndNs;
     private long lastPollStationClockMs;
     private boolean hasReadings;
-    private boolean wasLastQueueEmpty;
+    private long earliestCurrentPollNs;
     private boolean hadBacklog;
 
     /** True while the replicas still use the readings of the previous owner. */
@@ -298,7 +301,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         long nowNs = loop.getMonotonicTimeNs();
         watermark.recordPoll(pollGroup, sendTimeNs);
         lastPollStationClockMs = stream.getConnection().toStationClockMs(sendTimeNs);
-        wasLastQueueEmpty = wasQueueEmpty;
+
         if (wasQueueEmpty) {
             // Until the fence, the station can still repeat the events of another connection.
             events.endBacklog(nowNs + Math.max(0, fenceNs - nowNs));
@@ -371,11 +374,11 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
 
     @Override
     public boolean hasOnlyCurrentEvents() {
-        long nowNs = loop.getMonotonicTimeNs();
-        return !hasReadings
-                && wasLastQueueEmpty
-                && !events.isInBacklog(nowNs)
-                && stream.getConnection().toStationClockMs(nowNs) - lastPollStationClockMs <= StationLink.MAX_AGE_MS;
+        Long pollNs = watermark.getTimeNs();
+        return !hadBacklog
+                && pollNs != null
+                && pollNs - earliestCurrentPollNs >= 0
+                && loop.getMonotonicTimeNs() - pollNs <= TimeUnit.MILLISECONDS.toNanos(StationLink.MAX_AGE_MS);
     }
 
     @Override
@@ -448,6 +451,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private void startQuarantine(GapCause cause, long cacheAgeNs) {
         long gapNs = loop.getMonotonicTimeNs();
         quarantineEndNs = gapNs + Math.max(0, fenceNs - gapNs) + cacheAgeNs;
+        earliestCurrentPollNs = gapNs + Math.max(0, fenceNs - gapNs) + BACKLOG_DETECTION_NS;
         hasReadings = false;
         events.startBacklog(gapNs);
         stream.appendRecord(new StreamRecord.QuarantineStarted(

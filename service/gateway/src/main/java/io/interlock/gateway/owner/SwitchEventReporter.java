@@ -52,10 +52,6 @@ final class SwitchEventReporter {
         backlogEndNs = endNs;
     }
 
-    boolean isInBacklog(long nowNs) {
-        return nowNs - backlogEndNs < 0;
-    }
-
     void awaitExplanation(String device) {
         releaseEvent(device);
         awaitedDevices.add(device);
@@ -70,7 +66,7 @@ final class SwitchEventReporter {
     void reportEvent(String device, Position position, ObjectListener.EventDetails details, long nowNs) {
         releaseEvent(device);
         var event = new StreamRecord.SwitchEvent(
-                device, position, details.timeTagMs(), details.isCommanded(), isInBacklog(nowNs));
+                device, position, details.timeTagMs(), details.isCommanded(), nowNs - backlogEndNs < 0);
         if (awaitedDevices.contains(device)) {
             heldEventsByDevice.put(device, new HeldEvent(event, nowNs));
         } else {

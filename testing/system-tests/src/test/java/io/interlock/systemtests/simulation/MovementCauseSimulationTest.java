@@ -72,12 +72,19 @@ class MovementCauseSimulationTest {
 
     /** After a takeover, no reply shows the original position. The cache hides a trip that precedes the opening. */
     @ParameterizedTest
-    @CsvSource({"false, PERMIT", "true, UNCOMMANDED"})
-    void attributesAnOpeningInAQuarantineByItsTravel(boolean hasTripped, String cause) {
+    @CsvSource({"false, false, PERMIT", "true, false, UNCOMMANDED", "false, true, PERMIT", "true, true, UNCOMMANDED"})
+    void attributesAnOpeningInAQuarantineByItsTravel(boolean hasTripped, boolean isBusy, String cause) {
         startCluster(OutstationBehavior.STATION_WIDE_CACHE);
         dispatchCommand(Action.CLOSE, 8_000);
         cluster.getGatewayProcess(getActiveGateway()).kill();
-        cluster.runForMs(1_500);
+        for (int step = 0; step < 30; step++) {
+            if (isBusy) {
+                cluster.moveDevice(
+                        "A.PROBE",
+                        step % 2 == 0 ? ControlMessages.Indication.INTERMEDIATE : ControlMessages.Indication.OPEN);
+            }
+            cluster.runForMs(50);
+        }
         if (hasTripped) {
             tripBreaker(0);
         }
