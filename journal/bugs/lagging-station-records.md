@@ -1,4 +1,4 @@
-# lagging-station-records: Surplus openings and suspect addresses in `FaultRunTest.serviceKeepsItsPromisesUnderFaults` (partly open)
+# lagging-station-records: Surplus openings and suspect addresses in `FaultRunTest.serviceKeepsItsPromisesUnderFaults` (traced)
 
 - **Symptom:** `TRIP_RECORDS` has a surplus opening, always at S1, which speaks IEC 104 behind the proxy. Some runs fail `OPENING_EXCEPTION`, because an opening is refused with `ADDRESS_UNVERIFIED`.
 - **In the suite,** where it runs beside the system tests, it failed in all four runs that reached it (6813e8ce, 507d4e50, a475953a, 250ac631). Only the last had the machine to itself.
@@ -28,3 +28,14 @@ Everything above is from the old field path. In [200 faults](../field-path.md#re
 But 3 of 15,239 cases of `OPENING_EXCEPTION` failed: openings of S3.132.L1.Q0, at an RTU with `STATION_WIDE_CACHE`, were refused with `ADDRESS_UNVERIFIED`.
 The suspicion had stood since about version 70,329, and the refusals came after version 206,000. What raised it was not traced, so there is no deterministic test.
 The test in the title passed its one run on the new path (5b720b95, five cores).
+
+## Trace
+
+The record of that run is gone. Two new runs, of 60 and 200 faults, had no violation of `OPENING_EXCEPTION` in 20,373 cases, although `ADDRESS_UNVERIFIED` refused 460 commands.
+
+- **The suspicion.** The four of the shorter run each followed a real trip. A second reader traced five more in a storm without faults: the RTU had ignored a select, and a breaker tripped 8 to 38 s later, within the commanded switch's window.
+  That is the specified rule, because a select may operate. The manual now states it as a limit. A shorter window for a moved breaker gains nothing once 15 s of hidden travel are allowed.
+  Ignoring several trips in one entry, or a breaker that recloses, would weaken the rule: a wrong operation causes trips too.
+- **The violation** was probably the checker's. It demanded that the suspicion end whenever the commanded switch reads its target, although a later trip or local operation [must not end it](proxy-22-local-operation-lifts-lock.md).
+  That fits a suspicion that was excused for 136,000 versions, and then failed three times. `expectsASuspicionToEndOnlyWithATimelyArrival` shows the false violation on a scripted record. The checker now excuses the refusal only if the switch
+  reported its original position throughout the window and the following 15 s.

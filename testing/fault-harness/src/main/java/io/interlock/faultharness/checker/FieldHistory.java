@@ -30,7 +30,7 @@ final class FieldHistory {
     /** How long a reporting station can take to show a position: its cache, and the age of a reading. */
     static final long MAX_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(5) + MAX_READING_AGE_NS;
 
-    private static final long MAX_HIDDEN_TRAVEL_NS = TimeUnit.SECONDS.toNanos(15);
+    static final long MAX_HIDDEN_TRAVEL_NS = TimeUnit.SECONDS.toNanos(15);
     private static final long REPLY_CACHE_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long SLOW_LINK_TRANSIT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 

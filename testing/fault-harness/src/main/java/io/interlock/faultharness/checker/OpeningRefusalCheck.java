@@ -124,8 +124,16 @@ final class OpeningRefusalCheck {
                 .filter(other -> !other.equals(command.device())
                         && (other.equals(refused) || command.device().equals(refused)))
                 .anyMatch(other -> run.field().hasTrippedTo(other, command.isClose(), startNs, endNs));
+        // A later arrival of the commanded switch is a trip or a local operation, which says nothing about the address.
+        long lastArrivalNs = dispatch.latestNs()
+                + (long) (openings.computeWindowSeconds(command) * 1e9)
+                + FieldHistory.MAX_HIDDEN_TRAVEL_NS;
+        boolean hasMissedWindow = run.field()
+                .findConstantReport(command.device(), dispatch.latestNs(), lastArrivalNs)
+                .equals(Optional.of(Value.fromBoolean(!command.isClose())));
         return hasWrongMovement
                 && !(isFresh(refusal)
+                        && !hasMissedWindow
                         && hasConstantReport(
                                 command.device(),
                                 command.isClose(),

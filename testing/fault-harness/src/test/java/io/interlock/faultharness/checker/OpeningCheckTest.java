@@ -35,6 +35,19 @@ class OpeningCheckTest {
         run.assertViolation(directory, expected);
     }
 
+    /** The close of A.Q0 at second 5 moves A.QC. Only an arrival of A.Q0 that the command can have caused lifts the suspicion. */
+    @ParameterizedTest
+    @CsvSource({"8, OPENING_EXCEPTION", "30, OPENING_EXCEPTION", "100,"})
+    void expectsASuspicionToEndOnlyWithATimelyArrival(double arrivalTime, Promise expected) throws IOException {
+        run.decideClose(5, "DISPATCHED", "A.Q0", "p1");
+        run.reportPosition(6, "A.QC", "CLOSED");
+        run.reportPosition(arrivalTime, "A.Q0", "CLOSED");
+        run.sampleLinksAround(140, "B");
+        run.refuseOpen(140, "A.Q0", "ADDRESS_UNVERIFIED", "");
+
+        run.assertViolation(directory, expected);
+    }
+
     /** The close of A.Q0 at second 5 does not move it. A.QC reports {@code position} at {@code time}. */
     @ParameterizedTest
     @CsvSource({

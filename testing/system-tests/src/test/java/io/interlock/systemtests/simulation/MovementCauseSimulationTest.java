@@ -77,7 +77,7 @@ class MovementCauseSimulationTest {
         startCluster(OutstationBehavior.STATION_WIDE_CACHE);
         dispatchCommand(Action.CLOSE, 8_000);
         cluster.getGatewayProcess(getActiveGateway()).kill();
-        for (int step = 0; step < 30; step++) {
+        for (int step = 0; step < 60; step++) {
             if (isBusy) {
                 cluster.moveDevice(
                         "A.PROBE",
