@@ -86,6 +86,12 @@ class RandomFaultsTest {
         runSimulation(seed);
     }
 
+    /** A replica returns with the disk before its last one, becomes a learner, and has the longest log when the voters restart. */
+    @Test
+    void recoversBesideAnEarlierDiskThatIsALearnerAgain() {
+        keepsOneHistoryWithALogOnlyVoter(3_203_782);
+    }
+
     /** A demotion reaches only a suspect voter and the demoted one, which has the longest log and cannot lead. */
     @Test
     void electsALeaderBesideAnUncommittedDemotion() {

@@ -187,8 +187,8 @@ final class Quorums {
                 || hasMemberMoved(peer)) {
             return false;
         }
-        return !state.hasBeenVoter()
-                || !state.log().lastPosition().isAfter(raft.getLog().getLastPosition());
+        // An earlier disk that is a learner again can have uncommitted entries that no voter has synced.
+        return !state.hasBeenVoter() || !state.isAheadOf(raft.getLog().getLastPosition());
     }
 
     /** Returns whether the member with the id of {@code peer} last started at another address, registered or not. */
