@@ -1,9 +1,13 @@
 package io.interlock.replica.sequencer;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,25 @@ final class CheckQueue {
 
     synchronized void addTask(CheckTask task) {
         waitingTasks.add(task);
+    }
+
+    /**
+     * Removes and returns the newest, least urgent long task of the user with the most that wait, to make room for one of {@code user}.
+     * Returns null unless that leaves the other user at least as many.
+     */
+    synchronized @Nullable CheckTask evictLongTaskFor(String user) {
+        Map<String, List<CheckTask>> tasksByUser = waitingTasks.stream()
+                .filter(task -> task.isLong && !task.isTag())
+                .collect(Collectors.groupingBy(CheckTask::getUser, LinkedHashMap::new, Collectors.toList()));
+        List<CheckTask> longest = tasksByUser.values().stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        if (longest.size() < tasksByUser.getOrDefault(user, List.of()).size() + 2) {
+            return null;
+        }
+        CheckTask evicted = Collections.min(longest.reversed(), Comparator.comparing(task -> task.request.priority()));
+        waitingTasks.remove(evicted);
+        return evicted;
     }
 
     synchronized void clearWaitingTasks() {

@@ -1,6 +1,7 @@
 package io.interlock.replica.sequencer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Request;
@@ -224,15 +225,18 @@ final class CheckScheduler {
 
     private void queueLongCheck(CheckTask task) {
         context.metrics().hardRequests().increment();
-        if (!task.isTag()
+        boolean isFull = !task.isTag()
                 && queue.countWaitingTasks(true)
                         >= (task.request.priority().isUrgent()
                                 ? MAX_WAITING_LONG_CHECKS_IF_URGENT
-                                : MAX_WAITING_LONG_CHECKS)) {
+                                : MAX_WAITING_LONG_CHECKS);
+        CheckTask shedTask = isFull ? requireNonNullElse(queue.evictLongTaskFor(task.getUser()), task) : null;
+        if (shedTask != null) {
             handler.shedRequest(
-                    task.request, "The request needs a long search, and all workers of the leader are busy");
-            endTask(task);
-        } else {
+                    shedTask.request, "The request needs a long search, and all workers of the leader are busy");
+            endTask(shedTask);
+        }
+        if (!task.equals(shedTask)) {
             task.isLong = true;
             queueAttempt(task);
         }

@@ -45,6 +45,19 @@ class CheckQueueTest {
         assertThat(List.of(queue.takeNextTask(), queue.takeNextTask())).containsExactly(first, other);
     }
 
+    @Test
+    void evictsALongCheckOfABurstOnlyForAUserWithFewer() {
+        addTask("burst", RequestPriority.NORMAL, true);
+        CheckTask newestOfLowestPriority = addTask("burst", RequestPriority.NORMAL, true);
+        addTask("burst", RequestPriority.IMMEDIATE, true);
+        addTask("bob", RequestPriority.NORMAL, true);
+
+        assertThat(queue.evictLongTaskFor("burst")).isNull();
+        assertThat(queue.evictLongTaskFor("alice")).isSameAs(newestOfLowestPriority);
+        assertThat(queue.evictLongTaskFor("bob")).isNull();
+        assertThat(queue.countWaitingTasks(true)).isEqualTo(3);
+    }
+
     private CheckTask addTask(String user, RequestPriority priority, boolean isLong) {
         Submission submission = new Submission(user, new Request.NoOperation("key"));
         CheckTask task = new CheckTask(new QueuedRequest(submission, null, priority, 0, 0, result -> {}), "Q0");
