@@ -14,6 +14,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Client failover](client-failover.md)
 - [Where a cluster's time goes](cluster-capacity.md)
 - [Concurrent checks](concurrent-checks.md)
+- [The CPU time of a replica](replica-cpu-time.md)
 - [Searches on contracted stations](contracted-searches.md)
 - [Cluster identity and forced recovery](cluster-identity.md)
 - [Start-up and the first command](cold-start.md)

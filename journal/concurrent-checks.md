@@ -85,6 +85,8 @@ One run on a starved machine showed what feeds an overload. None of these change
 
 ## What stands in the way
 
+[Later work](replica-cpu-time.md) addressed items 2, 4 and 5.
+
 1. **Single checks of 100 to 400 ms** are the slowest answers of the restoration and the mass silence. They no longer delay other requests. A conflict refusal beside a pending command is checked twice; its witness could show that it needs none.
 2. **The first burst of a process is slow** (596 ms against 69), while the compiler uses over a core. We suspect code that the warm-up does not reach: it never has more than one pending command, or a full queue.
 3. **A mass silence costs every context** about 100 ms for its permit index, and the state thread 52 ms, if 2,100 stations turn stale in one entry (`StallTimings`). Staleness is still stored by point, and no index is shared.

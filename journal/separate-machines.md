@@ -199,4 +199,4 @@ Each row is one run of 5b720b95, at 600 commands a second on one generated grid 
    so a backlog drains slowly; a resumed or restarted replica also competes for the leader. Neither was traced. The two versions ran once each, not alternately.
 3. **Not answered.** At 12,600 stations only 1,850 were fresh, links were reset, and the benchmark did not finish in 200 s. Both field hosts were saturated, and the replicas were busy too. It needs more hosts for the field and the gateways.
 
-The restoration's set-up took about 160 s, most of it in `Restoration.setPositions`. Start faults when `interlock_permits_outstanding` rises, not when the benchmark prints that it runs.
+The restoration's set-up took about 160 s, most of it in `Restoration.setPositions`, because of [the simulator's searches](replica-cpu-time.md#changes). Start faults when `interlock_permits_outstanding` rises, not when the benchmark prints that it runs.
