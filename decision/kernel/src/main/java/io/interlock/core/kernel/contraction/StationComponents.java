@@ -5,7 +5,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 
 /**
- * For each station, the components of its lines, transformers and closed plain switches: one thread's {@link StationSummary}s, in
+ * For each station, the components of its lines, transformers and closed plain switches: one thread's {@link ContractedStation}s, in
  * flat arrays. The first port of a component is its <em>leader</em>.
  *
  * <p>A station whose points are mostly unknown also has one <em>coarse</em> record for all its components without a port.
@@ -23,8 +23,8 @@ final class StationComponents {
 
     private final NetworkState state;
     private final GridModel model;
-    private final StationSummaries summaries;
-    private final StationSummary[] summaryByStation;
+    private final ContractedStationCache summaries;
+    private final ContractedStation[] summaryByStation;
     private final int[] labelByNode;
     private final int[] offsetByNode;
     private final VertexRecord record = new VertexRecord();
@@ -33,8 +33,8 @@ final class StationComponents {
     StationComponents(NetworkState state) {
         this.state = state;
         model = state.getModel();
-        summaries = StationSummaries.getInstance(state);
-        summaryByStation = new StationSummary[model.getStations().size()];
+        summaries = ContractedStationCache.getInstance(state);
+        summaryByStation = new ContractedStation[model.getStations().size()];
         nodeByPort = summaries.nodeByPort;
         leaderByPort = new int[nodeByPort.length];
         plainFeaturesByPort = new int[nodeByPort.length];
@@ -60,14 +60,14 @@ final class StationComponents {
     }
 
     void selectCoarseRecord(int node, VertexRecord cursor) {
-        StationSummary summary = summaryByStation[model.getNodeStation(node)];
+        ContractedStation summary = summaryByStation[model.getNodeStation(node)];
         cursor.setPosition(summary.words(), summary.coarseOffset());
     }
 
     /** Returns whether any component of {@code station} may have changed. */
     @SuppressWarnings("ReferenceEquality") // Another summary with equal inputs only costs time.
     boolean contractStation(int station, int pinnedPoint) {
-        StationSummary summary = summaries.getSummary(state, station, pinnedPoint);
+        ContractedStation summary = summaries.getSummary(state, station, pinnedPoint);
         if (summary == summaryByStation[station]) {
             return false;
         }

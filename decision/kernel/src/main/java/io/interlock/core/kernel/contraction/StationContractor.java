@@ -11,7 +11,7 @@ import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
-/** Computes one {@link StationSummary}. It has no reference to a state, so it cannot read anything but the inputs. */
+/** Computes one {@link ContractedStation}. It has no reference to a state, so it cannot read anything but the inputs. */
 final class StationContractor {
     private static final int UNASSIGNED = Integer.MAX_VALUE;
 
@@ -88,7 +88,7 @@ final class StationContractor {
     }
 
     /** The station has the ports from {@code firstPort} to before {@code endPort}. Call it once. */
-    StationSummary contractStation(int[] nodeByPort, int firstPort, int endPort) {
+    ContractedStation contractStation(int[] nodeByPort, int firstPort, int endPort) {
         Arrays.fill(labels, UNASSIGNED);
         int[] offsets = new int[labels.length];
         for (int port = firstPort; port < endPort; port++) {
@@ -106,7 +106,7 @@ final class StationContractor {
         }
         int coarseVertex = inputs[inputs.length - 1] == 0 ? IdIndex.ABSENT : innerNode;
         int coarseOffset = coarseVertex == IdIndex.ABSENT ? 0 : appendCoarseRecord(firstInnerOffset);
-        return new StationSummary(inputs, labels, offsets, words.toIntArray(), coarseVertex, coarseOffset);
+        return new ContractedStation(inputs, labels, offsets, words.toIntArray(), coarseVertex, coarseOffset);
     }
 
     /** Throws for a point of another station. */

@@ -12,4 +12,4 @@ import io.interlock.core.model.IdIndex;
  * @param coarseVertex the node that names the coarse record, or {@link IdIndex#ABSENT}
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-record StationSummary(byte[] inputs, int[] labels, int[] offsets, int[] words, int coarseVertex, int coarseOffset) {}
+record ContractedStation(byte[] inputs, int[] labels, int[] offsets, int[] words, int coarseVertex, int coarseOffset) {}

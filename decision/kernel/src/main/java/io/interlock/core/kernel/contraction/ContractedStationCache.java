@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * The latest summaries of the stations of one model, for all its contexts and versions. One is used only where all its inputs are
  * equal, so no version that produced it matters. Thread-safe: a lost update only costs a new contraction.
  */
-final class StationSummaries {
+final class ContractedStationCache {
     /** The contexts lag each other by about one change of a station. */
     private static final int SUMMARIES_PER_STATION = 3;
 
     /** No value refers to its model. */
-    private static final Map<GridModel, StationSummaries> BY_MODEL = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final Map<GridModel, ContractedStationCache> BY_MODEL =
+            Collections.synchronizedMap(new WeakHashMap<>());
 
     /** A node with a branch to another station is a <em>port</em>. Ports are numbered by station. */
     final int[] nodeByPort;
@@ -33,9 +34,9 @@ final class StationSummaries {
     private final int[][] pointsByStation;
 
     /** For each station, the newest comes first. */
-    private final AtomicReferenceArray<@Nullable StationSummary> summaries;
+    private final AtomicReferenceArray<@Nullable ContractedStation> summaries;
 
-    private StationSummaries(GridModel model, FeatureIndex featureIndex) {
+    private ContractedStationCache(GridModel model, FeatureIndex featureIndex) {
         pointsByStation = new int[model.getStations().size()][];
         firstPortByStation = new int[pointsByStation.length + 1];
         summaries = new AtomicReferenceArray<>(SUMMARIES_PER_STATION * pointsByStation.length);
@@ -56,25 +57,25 @@ final class StationSummaries {
         nodeByPort = ports.toIntArray();
     }
 
-    static StationSummaries getInstance(NetworkState state) {
+    static ContractedStationCache getInstance(NetworkState state) {
         return BY_MODEL.computeIfAbsent(
-                state.getModel(), model -> new StationSummaries(model, new Facts(state).getFeatureIndex()));
+                state.getModel(), model -> new ContractedStationCache(model, new Facts(state).getFeatureIndex()));
     }
 
     /** The station of {@code pinnedPoint} is never coarse. */
-    StationSummary getSummary(NetworkState state, int station, int pinnedPoint) {
+    ContractedStation getSummary(NetworkState state, int station, int pinnedPoint) {
         byte[] inputs = StationContractor.readInputs(state, station, pointsByStation[station], pinnedPoint);
         int firstSlot = SUMMARIES_PER_STATION * station;
         for (int slot = firstSlot; slot < firstSlot + SUMMARIES_PER_STATION; slot++) {
-            StationSummary summary = summaries.get(slot);
+            ContractedStation summary = summaries.get(slot);
             if (summary != null && Arrays.equals(summary.inputs(), inputs)) {
                 return summary;
             }
         }
-        StationSummary summary = new StationContractor(
+        ContractedStation summary = new StationContractor(
                         state.getModel(), new Facts(state).getFeatureIndex(), station, pointsByStation[station], inputs)
                 .contractStation(nodeByPort, firstPortByStation[station], firstPortByStation[station + 1]);
-        StationSummary displaced = summary;
+        ContractedStation displaced = summary;
         for (int slot = firstSlot; slot < firstSlot + SUMMARIES_PER_STATION; slot++) {
             displaced = summaries.getAndSet(slot, displaced);
         }
