@@ -74,6 +74,7 @@ One file for each design decision, with the options that were tried, and one for
 - [A benchmark that looks like a storm](restoration-storm.md)
 - [Openings at silent stations](retained-readings.md)
 - [The SCADA proxy and the single active connection](scada-proxy.md)
+- [The DNP3 proxy and the simulated DNP3 RTU](dnp3-proxy.md)
 - [How many dispatches must get SECTION_CHANGED](section-changes.md)
 - [Tests on separate machines](separate-machines.md)
 - [Sequencer](sequencer.md)

@@ -85,8 +85,7 @@ that no poll has shown prevents any recommendation.
 ## Next steps
 
 - Measure 420 proxied stations on an idle machine, and run the probe against lib60870. It has met only the test outstations.
-- A DNP3 proxy needs a `RelayFrame`, a `SwitchCommands.Responder`, and its own link. `ScadaProxy`'s admission of connections and `RequestRelay`'s fairness are still written for IEC 104.
-- Make the commands that shadow mode relays records too. They are reported from memory, so a gateway's crash can turn a relayed opening into a trip.
+- Make the commands that shadow mode relays durable ([shadow-command-lost-in-crash](bugs/shadow-command-lost-in-crash.md)).
 - Decode missed events in the journal. They are hexadecimal, because the archive knows no protocol.
 - Without a quorum, uncommitted records stay in memory, and a million of them close the connections. Read them back from the write-ahead log instead.
 

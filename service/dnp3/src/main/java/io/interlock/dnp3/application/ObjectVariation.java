@@ -18,6 +18,9 @@ public record ObjectVariation(int group, int variation) {
     static final int ATTRIBUTE_GROUP = 0;
     static final int UNKNOWN_SIZE = 0;
 
+    /** A long list has an extended length, which the codec does not know. */
+    private static final int ATTRIBUTE_LIST_VARIATION = 255;
+
     private static final int MIN_STRING_GROUP = 110;
     private static final int MAX_STRING_GROUP = 113;
     private static final Set<Integer> EVENT_GROUPS = Set.of(2, 4, 11, 13, 22, 23, 32, 33, 42, 43, 111, 113);
@@ -70,7 +73,10 @@ public record ObjectVariation(int group, int variation) {
 
     /** Returns true if {@link ObjectCodec} knows each object with which an outstation answers a read of this type. Variation 0 means any. */
     public boolean isReadable() {
-        if (group == ATTRIBUTE_GROUP || (group >= MIN_STRING_GROUP && group <= MAX_STRING_GROUP)) {
+        if (group == ATTRIBUTE_GROUP) {
+            return variation != ATTRIBUTE_LIST_VARIATION;
+        }
+        if (group >= MIN_STRING_GROUP && group <= MAX_STRING_GROUP) {
             return true;
         }
         if (group == CLASS_GROUP) {

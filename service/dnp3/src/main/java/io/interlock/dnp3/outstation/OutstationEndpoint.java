@@ -33,10 +33,10 @@ public final class OutstationEndpoint {
         this.listener = listener;
     }
 
-    /** Throws {@link InvalidInputException} if the connection must close. */
-    public void receiveBytes(byte[] bytes, Runnable frameListener) {
+    /** {@code frameListener} gets each frame first. Throws {@link InvalidInputException} if the connection must close. */
+    public void receiveBytes(byte[] bytes, Consumer<DataLinkFrame> frameListener) {
         codec.decodeBytes(bytes, frame -> {
-            frameListener.run();
+            frameListener.accept(frame);
             receiveFrame(frame);
         });
     }

@@ -55,7 +55,7 @@ final class Dnp3Session extends ProxySession<BufferedEvent, ControlRequest> impl
 
     @Override
     protected void receiveFrame(byte[] bytes) {
-        endpoint.receiveBytes(bytes, this::countFrame);
+        endpoint.receiveBytes(bytes, frame -> countFrame());
     }
 
     @Override

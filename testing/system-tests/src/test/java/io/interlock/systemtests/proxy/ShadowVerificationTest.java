@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Movement;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.replica.simulation.SimulatedReplica;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,26 @@ class ShadowVerificationTest extends AbstractProxyTest {
         runForMs(5_000);
 
         assertThat(log.listChanges(Movement.class)).map(Movement::cause).containsExactly(Movement.Cause.UNCOMMANDED);
+    }
+
+    @Test
+    void executeIsLostWithAGatewayThatHasNoLeader() throws IOException {
+        startProxy(", 'shadow': true");
+        String owner = getLink().activeGateway();
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        scada.sendAsdu("2e01 0600 0500 120000 01");
+        runForMs(500);
+        gateways.get(owner).powerOff();
+        disksByGateway.get(owner).crash();
+        group.getReplicas().forEach(SimulatedReplica::start);
+        startGateway(owner);
+        runForMs(5_000);
+
+        List<Movement> movements = log.listChanges(Movement.class);
+        assertThat(movements).map(Movement::device).containsExactly("FEEDER");
+        KnownBugs.expectFailure(
+                "shadow-command-lost-in-crash",
+                () -> assertThat(movements.getFirst().cause()).isEqualTo(Movement.Cause.RELAYED_COMMAND));
     }
 
     /** The outstation confirms a select of FEEDER's opening. A step that is not named is the cause octet of a response. */
