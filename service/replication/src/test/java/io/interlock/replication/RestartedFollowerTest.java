@@ -43,6 +43,26 @@ class RestartedFollowerTest {
     }
 
     @Test
+    void secondsNoSuspicionOnceItHasItsOwnTimeout() {
+        pauseRepeatedly(warm, 2);
+        cluster.awaitSuccess(leader.log.transferLeadershipTo(warm.id));
+        cluster.runForMs(100);
+        cluster.world.block(warm.id, leader.id);
+        cluster.runForMs(100);
+
+        pauseRepeatedly(warm, 5);
+
+        assertThat(cluster.history.getLeaderCount()).isEqualTo(2);
+    }
+
+    private void pauseRepeatedly(SimulatedLogMember replica, int pauseCount) {
+        for (int count = 0; count < pauseCount; count++) {
+            cluster.pauseReplica(replica, 30);
+            cluster.runForMs(200);
+        }
+    }
+
+    @Test
     void votesOnceItsLogIsCompleteAlthoughItsStateLags() {
         cluster.loadBatchSize = 0;
         SimulatedLogMember restarted = restartFollower();

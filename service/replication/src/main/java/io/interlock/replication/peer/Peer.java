@@ -143,12 +143,15 @@ public final class Peer {
     }
 
     /**
-     * Records that another replica has lost this peer as its leader. This one then waits only a little longer,
-     * even if its own timeout is longer because it has just started, or has been slow to read its input.
+     * Records that another replica has lost this peer as its leader. Until this one has a timeout of its own, it then waits
+     * only a little longer. Afterwards it does not, because one follower on a busy host would cause elections.
      */
     public void recordSuspicion() {
         TakeoverState takeover = state.takeover();
-        if (takeover != null && !takeover.isWarmingUp() && idleFastTicks >= Ticks.MIN_SILENCE_FAST_TICKS / 2) {
+        if (silence.isObserving()
+                && takeover != null
+                && !takeover.isWarmingUp()
+                && idleFastTicks >= Ticks.MIN_SILENCE_FAST_TICKS / 2) {
             secondedTimeoutFastTicks = Math.min(
                     secondedTimeoutFastTicks,
                     Math.max(Ticks.MIN_SECONDED_SILENCE_FAST_TICKS, idleFastTicks + Ticks.SECONDING_DELAY_FAST_TICKS));

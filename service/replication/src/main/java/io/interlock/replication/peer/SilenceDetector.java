@@ -12,7 +12,7 @@ import java.util.List;
 final class SilenceDetector {
     private static final int MAX_MISSED_TICK_EXCESS = Ticks.MAX_SILENCE_FAST_TICKS + Ticks.MIN_SILENCE_FAST_TICKS;
 
-    /** A peer that has not made up for its gaps within this time is slow, which is a failure. */
+    /** A peer that has not made up for its gaps within this time is slow. All of them then count as one outlier. */
     private static final int MAX_DISTURBANCE_TICKS = 4 * Ticks.MAX_SILENCE_FAST_TICKS;
 
     /** By length, the end of the last gap that was at least that long. */
@@ -53,14 +53,12 @@ final class SilenceDetector {
         tickCount++;
         missedTickExcess = Math.clamp(missedTickExcess + (silentTicks > 0 ? 1 : -1), 0, MAX_MISSED_TICK_EXCESS);
         isMostlySilent = missedTickExcess > Ticks.MIN_SILENCE_FAST_TICKS
-                && tickCount >= observationEndTick
+                && !isObserving()
                 && (isMostlySilent || missedTickExcess >= computeTimeoutTicks() + Ticks.MIN_SILENCE_FAST_TICKS);
         silentTicks++;
         disturbanceTicks = missedTickExcess == 0 ? 0 : disturbanceTicks + 1;
         if (missedTickExcess == 0) {
             pendingGaps.forEach(this::recordGap);
-        }
-        if (missedTickExcess == 0 || disturbanceTicks > MAX_DISTURBANCE_TICKS) {
             pendingGaps.clear();
         }
     }
@@ -68,7 +66,12 @@ final class SilenceDetector {
     /** A gap that even the longest timeout would not have covered is a failure, and does not raise the timeout. */
     void onInput() {
         if (silentTicks > 1 && silentTicks < Ticks.MAX_SILENCE_FAST_TICKS) {
-            pendingGaps.add(new Gap(silentTicks, tickCount));
+            int lengthTicks = silentTicks;
+            if (disturbanceTicks > MAX_DISTURBANCE_TICKS) {
+                lengthTicks = pendingGaps.stream().mapToInt(Gap::lengthTicks).reduce(lengthTicks, Math::max);
+                pendingGaps.clear();
+            }
+            pendingGaps.add(new Gap(lengthTicks, tickCount));
         }
         silentTicks = 0;
     }
@@ -78,6 +81,11 @@ final class SilenceDetector {
             previousGapEndTicks[gapTicks] = lastGapEndTicks[gapTicks];
             lastGapEndTicks[gapTicks] = gap.endTick();
         }
+    }
+
+    /** Returns whether the timeout is the longest one only because the peer has not been observed for long enough. */
+    boolean isObserving() {
+        return tickCount < observationEndTick;
     }
 
     boolean isSilent() {

@@ -36,16 +36,21 @@ class SilenceDetectorTest {
     }
 
     @Test
-    void doesNotBackOffAfterAPeriodOfSlowness() {
+    void backsOffOnlyAfterTheSecondPeriodOfSlowness() {
         receiveKeepalives(Ticks.GAP_OBSERVATION_FAST_TICKS);
 
+        receiveSlowly();
+        assertThat(detector.computeTimeoutTicks()).isEqualTo(Ticks.MIN_SILENCE_FAST_TICKS);
+        receiveSlowly();
+        assertThat(detector.computeTimeoutTicks()).isEqualTo(18);
+    }
+
+    private void receiveSlowly() {
         for (int count = 0; count < 20; count++) {
             receiveAfterGap(14);
             receiveKeepalives(1);
         }
         receiveKeepalives(100);
-
-        assertThat(measureTimeoutTicks()).isEqualTo(Ticks.MIN_SILENCE_FAST_TICKS);
     }
 
     private void receiveKeepalives(int count) {
