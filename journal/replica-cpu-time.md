@@ -43,7 +43,7 @@ with a load of 90, which also ran the compiler. So the shares say more than the 
 | The simulator searches the smaller side of an opening first | The 28,362 trips of the set-up | 25 s | 0.14 s |
 
 These were not timed alone: at most 50 rehearsals a second; notes on trips test the nearest ones first, and format only those that they show; a worker starts its next check itself; a new leader interrupts running verifications;
-a full queue of long checks sheds the user with the most; and the warm-up has immediate dispatches and several pending commands.
+the state thread's own check after three outdated ones has the workers' search limit; a full queue of long checks sheds the user with the most; and the warm-up has immediate dispatches and several pending commands.
 
 **A summary is keyed by its inputs,** not by a version. The code that computes it has no reference to a state. So a discarded version cannot make it wrong, and a permit, its dispatch and its movement share one.
 Copying all indexes from the newest context would also have covered the permit index, but each field that a later change forgot to copy would be an unsafe answer. It was not built.
@@ -53,7 +53,7 @@ in later checks would end that wait, but needs another field in each entry. We a
 
 ## In a cluster
 
-`scripts/hard-traffic large CASE --seed 9411 --warm-up 15` for 15 or 16 s on an idle AMD EPYC machine with 32 cores. **Each row ran once.** cf496235 has all changes above but the worker's next check and the shedding of long checks. Times are in ms.
+`scripts/hard-traffic large CASE --seed 9411 --warm-up 15` for 15 or 16 s on an idle AMD EPYC machine with 32 cores. **Each row ran once.** cf496235 has all changes above but the worker's next check, that limit and the shedding of long checks. Times are in ms.
 
 | Case | Commit | Operators: p50; p99; maximum of the answered | Failed | Bursts: p50; maximum | Failed, of 9,000 | CPU s of all replicas |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -83,4 +83,4 @@ The stall of 45 ms needs 2,100 stations in one entry. What failed 8% of that run
 2. **Each context still files every permit itself:** 13 to 27% of the workers, and half of a refresh.
 3. **A conflict refusal beside a pending command is checked twice:** 2% of the workers in a restoration, and 13% in the crowded one.
 4. **The search for trips upstream of an order** and a hold's baseline still run when an entry is applied, because their results are part of the format.
-5. **A request whose client has gone is still decided.** It waits at most 1 s, and its retry is answered from its receipt.
+5. **A request whose client has gone is still decided.** It waits at most 1 s, and its retry is answered from its receipt. The Java client resets no stream, so only a closed connection would show it.

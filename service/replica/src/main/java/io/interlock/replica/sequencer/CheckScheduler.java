@@ -41,6 +41,8 @@ final class CheckScheduler {
     /** About 30 ms. A check gets these steps however late it is, so that a pause or a backlog leaves no easy command undecided. */
     private static final long MIN_SEARCH_STEPS = 160_000;
 
+    private static final long STEPS_PER_MS = 5_000;
+
     /** About 3 ms. */
     private static final long SHORT_CHECK_STEPS = 20_000;
 
@@ -92,7 +94,8 @@ final class CheckScheduler {
         /** Returns false if {@code checked} is outdated, and otherwise answers {@code request}. */
         boolean logCheckedRequest(QueuedRequest request, CheckResult.Completed checked);
 
-        void decideExclusively(QueuedRequest request);
+        /** After {@code searchSteps}, the searches leave their claims undecided. */
+        void decideExclusively(QueuedRequest request, long searchSteps);
 
         void shedRequest(QueuedRequest request, String message);
 
@@ -183,10 +186,14 @@ final class CheckScheduler {
     }
 
     private void startTask(CheckTask task) {
-        long remainingMs = computeAdmissionTimeMs(task.request) + MAX_SEARCH_TIME_MS - speculative.readLogTimeMs();
+        long remainingMs = computeRemainingSearchMs(task.request);
         task.timeout =
                 context.getLoop().schedule(MILLISECONDS.toNanos(Math.max(0, remainingMs)), () -> task.isOverdue = true);
         queueAttempt(task);
+    }
+
+    private long computeRemainingSearchMs(QueuedRequest request) {
+        return computeAdmissionTimeMs(request) + MAX_SEARCH_TIME_MS - speculative.readLogTimeMs();
     }
 
     /** A forwarded request may have waited for an election, or searched at an earlier leader. Its deadline shows since when. */
@@ -208,7 +215,7 @@ final class CheckScheduler {
                             && handler.logCheckedRequest(task.request, checked))) {
                 endTask(task);
             } else if (task.result instanceof CheckResult.Unloggable) {
-                handler.decideExclusively(task.request);
+                handler.decideExclusively(task.request, computeExclusiveSteps(task));
                 endTask(task);
             } else if (task.result == null) {
                 queueLongCheck(task);
@@ -261,9 +268,16 @@ final class CheckScheduler {
             return;
         }
         if (!handler.answerWithoutCheck(task.request)) {
-            handler.decideExclusively(task.request);
+            handler.decideExclusively(task.request, computeExclusiveSteps(task));
         }
         endTask(task);
+    }
+
+    /** No timeout fires while the state thread checks, so the rest of the search time becomes a number of steps. */
+    private long computeExclusiveSteps(CheckTask task) {
+        return task.isTag()
+                ? Long.MAX_VALUE
+                : Math.max(MIN_SEARCH_STEPS, computeRemainingSearchMs(task.request) * STEPS_PER_MS);
     }
 
     private void endTask(CheckTask task) {

@@ -18,6 +18,7 @@ import io.interlock.core.decider.concurrent.CheckResult;
 import io.interlock.core.decider.concurrent.CheckedTag;
 import io.interlock.core.decider.concurrent.RequestedCommand;
 import io.interlock.core.format.FormatLevel;
+import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateVersion;
@@ -327,18 +328,25 @@ public final class Sequencer {
         if (command == null && !CheckedTag.needsCheck(request.submission().request())) {
             decideRequest(request, decider -> decider.decideRequest(request.submission()));
         } else if (command == null && state.getFormatLevel() < ConcurrentCheck.FORMAT_LEVEL) {
-            decideExclusively(request);
+            decideExclusively(request, Long.MAX_VALUE);
         } else {
             checks.addRequest(request, command == null ? CheckTask.NO_DEVICE : command.device());
         }
     }
 
     /** Borrows a worker's context, because the indexes of the state thread's own would first have to catch up. */
-    private void decideExclusively(QueuedRequest request) {
+    private void decideExclusively(QueuedRequest request, long searchSteps) {
         decideRequest(
                 request,
-                decider -> contexts.runOn(
-                        speculative.getVersion(), state -> decider.decideRequest(request.submission(), state)));
+                decider -> contexts.runOn(speculative.getVersion(), state -> {
+                    WorkMeter meter = state.getTopology().getWorkMeter();
+                    long firstStep = meter.getStepCount();
+                    return state.getTopology()
+                            .getWorkspace()
+                            .runInterruptibly(
+                                    () -> meter.getStepCount() - firstStep > searchSteps,
+                                    () -> decider.decideRequest(request.submission(), state));
+                }));
     }
 
     /** Returns whether the key of {@code request} is already used, its token is invalid, or its deadline has passed. */
@@ -463,9 +471,9 @@ public final class Sequencer {
         }
 
         @Override
-        public void decideExclusively(QueuedRequest request) {
+        public void decideExclusively(QueuedRequest request, long searchSteps) {
             context.metrics().exclusiveChecks().increment();
-            Sequencer.this.decideExclusively(request);
+            Sequencer.this.decideExclusively(request, searchSteps);
         }
 
         @Override
