@@ -75,7 +75,7 @@ load current into a charging current, which no row of `Exposure` counts. A wider
 | After a restart, a demoted replica whose snapshot listed it as a learner might vote for a candidate that lacks entries from its time as a voter | 6c724bb2 | Reading | Not reproduced; the rule now excludes it. See [demotion](voter-demotion.md) |
 | No leader after a removed voter restarts with an empty disk: nobody dials its address, so the disk does not count as bad. The fix of [replication-145](bugs/replication-145-removed-voter-with-empty-disk.md) needs that dial. | 9ac2a390 | The same with changes of members, seed 8200041, and a scripted test | Open |
 | `RECOVERY` gave an RTU with a cache 13 s after every fault, even if it kept its connection | 85f630a5 | `QuarantineRecoveryTest`: 8 of 18 cases failed | Fixed: 7 s from the first poll of a new connection, which is due within the ordinary 5 s. A quarantine without a new connection (an overflow, an adoption) gets no allowance. |
-| After `HOLD_DISPATCHES`, stations without a cache turned fresh and stale again, for up to 10.9 s. No quarantine explains these 2 violations. | 6e587752 | The link samples of the 200-fault record | Open; not traced. The cores were overloaded. |
+| After `HOLD_DISPATCHES`, stations without a cache turned fresh and stale again, for up to 10.9 s. No quarantine explains these 2 violations. | 6e587752 | The link samples of the 200-fault record | Probably [needless takeovers](field-path.md#needless-takeovers), which are fixed |
 | The takeover test kills the owner 1.5 s later. Without that delay, one case takes 519 ms against its bound of 500 ms, and nothing tested a failure that early. | 8a0afec1 | Simulation | The bounds are unchanged, and `EarlyTakeoverSimulationTest` holds the early failure to the promised 3 s. |
 | Weaker than 4.0.0 beyond the pause: a cache that is older than its profile is believed if only a dead gateway has the event. `loggedEventDoesNotConfirmACacheAfterALaterOneWithoutAQuorum` now expects that failure, and `doesNotBelieveACacheAfterAnEventThatOnlyADiskHas` omits a frozen cache with another successor. | 50b99999 | Reading | [Fixed](field-path.md#uncommitted-contradictions); both cases pass again |
 | Weaker than 4.0.0 by design: after a start without a leader, or from an isolated gateway's last round trip, acknowledged events reach the journal and an alarm instead of the SCADA | 50b99999 | Reading | The tests still account for every event, once the failed gateway returns with its disk. |

@@ -189,9 +189,23 @@ The fault check ran once with 200 field and network faults and 30 mixed RTUs, on
 | --- | --- | --- | --- |
 | `TRIP_RECORDS` | 0 | 21,214 | |
 | `COMMAND_RECORDS` | 0 | 307 | |
-| `OPENING_EXCEPTION` | 3 | 15,239 | [Not traced](bugs/lagging-station-records.md) |
+| `OPENING_EXCEPTION` | 3 | 15,239 | [Probably the checker's error](bugs/lagging-station-records.md) |
 | `ANSWER_TIME` | 3,023 | 13,289 | The cores were overloaded; not repeated on idle ones |
 | `RECOVERY` | 24 | 200 | Up to 11.5 s, against a bound of 5 s that ignored the RTUs' quarantine. With 8 s more for those RTUs, 2 remain, both after `HOLD_DISPATCHES` |
+
+After the fix of the [needless takeovers](#needless-takeovers) (2fb85724), it ran again on three cores, with 3 replicas, 1,500 updates a second and 17 kinds of field, gateway, leader and network faults. Only `ANSWER_TIME` failed.
+The earlier run's options are not recorded, so this is no exact repetition. The later handover, saved reports and second version of the [travel evidence](bugs/false-trip-commanded-opening.md) were not in it.
+
+    scripts/fault-check --directory=DIRECTORY --stations=30 --replicas=3 --iec104-percent=100 --update-rate=1500 --command-rate=5 --faults=200 --skip-expiry \
+        --kinds=KILL_LEADER,KILL_GATEWAY,PAUSE_LEADER,PAUSE_GATEWAY,PAUSE_GATEWAYS,PAUSE_FIELD,ISOLATE_LEADER,ISOLATE_GATEWAY,ISOLATE_ALL,HOLD_DISPATCHES,DELAY_TELEMETRY,LAG_STATIONS,SILENCE_STATIONS,RESTART_STATIONS,DROP_STATION_LINKS,DELAY_SCADA_EXECUTES,LOSE_PACKETS
+
+| Promise | Violations | Cases | Note |
+| --- | --- | --- | --- |
+| `TRIP_RECORDS`; `COMMAND_RECORDS` | 0; 0 | 18,229; 144 | 316 recorded trips for 110 real ones, which the checker allows during faults |
+| `OPENING_EXCEPTION` | 0 | 15,454 | With the checker unchanged |
+| `SECTION_CHANGE` | 0 | 1,027 | |
+| `RECOVERY` | 0 | 200 | Median 0.14 s, at most 3.9 s |
+| `ANSWER_TIME` | 27 | 6,401 | p99 130 ms, at most 1.6 s |
 
 With 420 IEC 104 stations and 150,000 updates a second, each of two gateways used 0.35 cores, or 0.85 for 1,000 stations. That is one sample on overloaded cores, with 407 stations fresh.
 
@@ -212,11 +226,16 @@ Notes in [bugs](bugs) from before the switch start with the present status and t
 | lib60870 drops events without an overflow signal | Polls correct the readings, and the docs state the limit | `SILENT_OVERFLOW`, and lib60870 itself |
 | Cause 11 (remote command) was unused | It proves a command's movement, also across a takeover. Cause 12 (local command) stays unused: such an opening counts as a trip anyway | |
 
+## Size
+
+The gateway was meant to end up below the 12,227 lines of 4.0.0, and has not: without DNP3 it had 14,631 after the extraction of the code that both protocols share, and before the saved reports.
+A search for unreferenced methods and for repeated runs of six lines found about 20 lines to delete. The event exchange that the design removed was smaller than the owner path (2,989 lines), which replaces
+code in the replicas too. Most of that can go only in the next release.
+
 ## Next steps
 
-1. Give the station link the write-ahead log. If it used record streams, `ChangeStream`, `ActiveStreams` and `BatchWindow` could go, and history-2 with them. The gateway has about 13,770 lines, against 12,227 in 4.0.0; it was meant to shrink.
-2. Let a handover keep permits. Let a replaced owner read the confirmation of a running command before it closes: after a pause, that command can stay `IN_DOUBT`.
-3. Spread the owners over both gateways. After a rolling restart one gateway owns every station, so its failure makes all of them unknown.
-4. Send a new leader the connection states in parts. With thousands of IEC 104 stations, one message occupies its state thread.
+1. Let a replaced owner read the confirmation of a running command before it closes: after a pause, that command can stay `IN_DOUBT`.
+2. Save the events of a listening standby; see [the lost trips](bugs/trips-lost-during-faults.md).
+3. Send a new leader the connection states in parts. With thousands of IEC 104 stations, one message occupies its state thread. A gateway must count as present only after its last part, or the other takes its stations.
+4. Decode an event's time tag only if its position is new. That is 12% of a gateway's samples at 500,000 updates a second; the rest of the profile is flat.
 5. One release after 5.0.0, delete the replicas' `EventLogStore`, `StreamSelector`, `OldGateways`, the unconfirmed events of `StationDiagnoses`, `StreamMerger`, `MovementSequence` and `TakeoverEvidence`.
-6. Trace the refused openings of the fault check. Repeat it, and both orders of `scripts/upgrade-check`, on idle cores. Measure the latencies with only IEC 104 stations.
