@@ -51,6 +51,7 @@ One file for each design decision, with the options that were tried, and one for
 - [The log-only voter](log-only-voter.md)
 - [Reads without a quorum](last-known-state.md)
 - [A leader that is slow but never silent](slow-leader.md)
+- [The successor's first seconds under load](takeover-under-load.md)
 - [Model import](model-import.md)
 - [Mutation testing of the kernel](mutation.md)
 - [The network diagram](network-diagram.md)

@@ -191,8 +191,7 @@ Two flaws of the successor's contexts were then found by reading, and their fixe
 
 ## Open
 
-- **The large size misses its 100 ms at a takeover,** by 2 to 6 times. The backlog of the suspicion waits for workers. Time the two fixes above, and the rehearsals again, now that searches
-  and pauses are shorter; remove the rehearsals if they gain nothing. Then record a successor's workers. `leaderTimeoutMs` 50 at that size would halve the least suspicion time.
+- **The large size misses its 100 ms at a takeover;** see [the successor's first seconds](takeover-under-load.md). The two fixes above and the rehearsals were not timed alone.
 - **One site is at or just above its 50 ms,** because of the raised timeout. A false election costs only about 10 ms there, so try a shorter window or the third longest gap, against the limit of one needless election a minute.
 - Not measured: packet loss, successors that have just restarted (139 ms above), the CLI, separate machines, and an hour at storm peak.
 - A dispatch to an RTU whose gateway failed with the leader waits 200 ms for that gateway.

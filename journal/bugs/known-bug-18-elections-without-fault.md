@@ -1,6 +1,6 @@
 # Known bug 18: Elections without a fault
 
-**Found by** the fault check of 3.1.0 on virtual machines with four cores: seven elections in 360 s, with up to 26% steal time. **Open: nothing was changed.**
+**Found by** the fault check of 3.1.0 on virtual machines with four cores: seven elections in 360 s, with up to 26% steal time. **Open: one cause is fixed.**
 
 **One sufficient cause.** A collector pause stops the leader's heartbeats, and followers cannot tell it from a hung leader. They wait for `leaderTimeoutMs`, 50 by default,
 and pauses of up to 93 ms [were measured](../answer-time.md#causes). Whether pauses caused those seven elections is not known.
@@ -19,6 +19,8 @@ The remaining terms began without a lost leader, just after the start or at the 
 **Why it is open.** A pause of 41 ms is within 10 ms of the timeout, so a host that takes a quarter of the cores' time can exceed it. A timeout of 100 ms would cover the measured pauses,
 but adds 50 ms to failovers whose slowest answers already take up to 216 of the 250 ms. A smaller young generation [costs capacity](../capacity.md), and
 ZGC [costs CPU time on the state thread](../jvm-options.md#collectors). None of these was tried again, because no run had an election to compare.
+
+**A second cause, fixed.** G1 made [full collections](../takeover-under-load.md#what-the-timeline-showed-ffc960ef) of 75 to 170 ms as classes loaded, up to 30 s after a start. `-XX:MetaspaceSize` now avoids them.
 
 **Test.** `FailoverTest.replacesALeaderDuringItsCollectorPause` is expected to fail. On the simulated clock, a leader keeps its term through a pause of 30 ms and loses it in one of 93 ms.
 A fix that shortens the pauses must lower that figure in the test.
