@@ -38,7 +38,7 @@ function describeAge(ageMs) {
   if (ageMs === null) {
     return "of unknown age";
   }
-    return ageMs < 120_000 ? `up to ${Math.ceil(ageMs / 1000)} s old` : `up to ${Math.ceil(ageMs / 60_000)} min old`;
+  return ageMs < 120_000 ? `up to ${Math.ceil(ageMs / 1000)} s old` : `up to ${Math.ceil(ageMs / 60_000)} min old`;
 }
 
 /** Returns the latest state of all replicas, or else a problem document. */
