@@ -265,11 +265,7 @@ public final class Sequencer {
         }
         shedDelayedRequests();
         long startNs = context.getLoop().getMonotonicTimeNs();
-        // Below that level this thread also checks each command, for which a third of its time is too little.
-        long shareNs = speculative.getState().getFormatLevel() < ConcurrentCheck.FORMAT_LEVEL
-                ? telemetryNsSincePass
-                : telemetryNsSincePass / 2;
-        long durationNs = Math.clamp(shareNs, PASS_DURATION_NS, MAX_PASS_DURATION_NS);
+        long durationNs = Math.clamp(telemetryNsSincePass / 2, PASS_DURATION_NS, MAX_PASS_DURATION_NS);
         telemetryNsSincePass = 0;
         int count = 0;
         while (count < MAX_REQUESTS_PER_PASS
