@@ -24,6 +24,22 @@ can, and only its readiness waits for the warm-up, which is what `up` and a roll
 What remains is class loading, writing the model and the certificates, and the warm-up itself. A class data archive was not
 tried.
 
+## After a power cut of all replicas
+
+Three replicas were killed and launched again 3 s later, with the start-up cache, 420 stations on station links and 150,000 updates a second. They shared 12 cores with the gateways and the simulator, on a busy host.
+Times are in seconds from the launch, for three and four launches. The two builds did not alternate, and the host was busier for the second, as its unchanged first phase shows.
+
+| Phase that has ended | With the commit hint | And the faster opening of the log |
+| --- | --- | --- |
+| The JVM has started, and the stores and the HTTP port are open | 1.49 to 1.72 | 1.85 to 2.40 |
+| The log is open, and all peers are connected | 1.85 to 2.30 | 2.07 to 2.83 |
+| A leader is elected | 1.95 to 2.43 | 2.17 to 3.00 |
+| It has installed its snapshot, replayed its log and begun its term | 2.59 to 2.85 | 2.96 to 3.49 |
+| **All stations are fresh** | **2.70, 2.73, 2.96** | **3.10, 3.20, 3.67, 3.70** |
+
+So the target of 3 s is met only with free cores. A launch of the first build under a profiler took 3.27 s. Opening the log searched 8 MiB of zeros for a frame, byte by byte in cold code, and then filled a new segment with 16 syncs. It now skips zeros, and starts with a segment
+of 512 KiB, and the second phase took 0.22 to 0.43 s instead of 0.36 to 0.67. The [commit hint](last-known-state.md) lets the replay begin before the election; its own gain was not measured. What remains is CPU time in cold code: about 0.4 s each for the model and the other state.
+
 ## A wrong guess
 
 We expected the JDK's TLS engine to be slow until compiled, and moved HTTPS to BoringSSL, which the cluster links already use.

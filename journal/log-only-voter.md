@@ -26,3 +26,6 @@ contain overwritten and truncated entries, so finding one entry would mean readi
 
 `LogOnlyVoterTest` has the scripted cases, with the takeover through the voter in under 150 ms of virtual time across sites. `LogOnlyVoterSimulationTest` covers the bound on log time and the disk alarm,
 and `LogOnlyVoterProcessTest` the commands. The random faults of `RandomFaultsTest` and `RandomFaultSimulationTest`, and `scripts/fault-check --log-only-voter`, include it.
+
+On two saturated cores, with 12 stations, `scripts/fault-check --log-only-voter` ran six faults of disks and leaders with three replicas, and `LOSE_SITE` and `KILL_SUCCESSOR` with five. No safety row had a violation.
+Both runs failed `ANSWER_TIME`, and the first `RECOVERY`. It has not run at full size.

@@ -23,3 +23,26 @@ of 51 to 113 ms after it.
 
 **From 4.0.0 to fede2e00,** with the replicas first, on cores that five other clusters shared in turn: 194 of 18,172 commands and dispatches, and 377 of 10,649 empty entries, failed with 429. The cause was not traced.
 Below format level 5 a new leader checks every command on its state thread, which is one suspect. A timeout of 420 s stopped the script after the audit of r1, which passed.
+
+## The cause, from 4.0.0
+
+The metrics and the CPU time of each thread were sampled every 2 s during the check, replicas first, on 12 shared cores of a 2.8 GHz Xeon. Those cores were saturated, so no run could pass.
+
+| Leader | Requests shed in 2 s | State thread: running; waiting for a core, % | Its time in decisions |
+| --- | --- | --- | --- |
+| 4.0.0, also before any upgrade | up to 637 | 30 to 50; 30 to 58 | |
+| 5.0.0 at format level 4 | 100 to 570 | 60 to 85; 12 to 39 | a third |
+| 5.0.0 at level 5 | 0 | 36 to 80; 13 to 75 | 2 to 4% |
+
+So there are two causes. A starved leader of 4.0.0 sheds, which no change here can prevent. And at level 4 a new leader must check each command on its state thread, which this load's 150,000 real changes a second
+already occupy for a third or more. A replay of 6,300 of that run's decisions on one thread took 30 s for the checks and 29 s for applying the entries, in 78 s of log time.
+
+| Option | Result |
+| --- | --- |
+| Log a concurrent check in the format of level 4 | Rejected on paper: 4.0.0 keeps no retained readings or trips for an earlier version, and may lead next |
+| **A worker checks first, to fill the proof cache and the indexes** | In the replay, with the first check three entries earlier, the second took 19.6 s instead of 30.1, and its p99 11 to 33 ms instead of 17 to 92. It doubles the searches, on workers that were idle. Alone, it still left up to 520 shed requests in 2 s |
+| Requests may take as long as the telemetry before them, instead of half (e4593040, reverted) | We guessed that this limit held decisions to a third of the thread. In one run they stayed there, and 70 to 600 requests were shed in 2 s |
+| Cheaper movements | The profile is flat: no method has over 9% of the application |
+
+**Open.** The check has not passed. On those cores the state thread was runnable for over 90% of the time even at level 5, so only an idle machine can show whether the worker's check is enough.
+`OldFormatChecksTest` covers that check.

@@ -39,6 +39,6 @@ Two more were rejected without being built:
 - **A snapshot with the compiled model.** Compiling takes 0.18 to 0.22 s, and decoding the definition 0.16 to 0.24 s. Both already overlap the rest of the start. A new format could save at most the first, less its own decoding.
 - **No 429 from a cold leader.** The Java client gives up after five shed attempts, which takes about 200 ms. Without shedding or with more retries, those requests would be late instead, and [overload](../overload.md) would last longer.
 
-**What remains.** The cost is spread out: in those restarts the JIT compilers took about 30% of the leader's CPU time, and the main thread about 20%. Nothing was changed for the start itself.
+**What remains.** The cost is spread out: in those restarts the JIT compilers took about 30% of the leader's CPU time, and the main thread about 20%. [The phases](../cold-start.md#after-a-power-cut-of-all-replicas) have since been measured, and two of them shortened.
 
 **Test.** `ColdRestoreTest.compilesTheModelBeforeItsSnapshotIsUsable` is expected to fail. It counts that one part of the work, and not the certificate checks.
