@@ -154,9 +154,10 @@ final class ProxiedOutstation implements OutstationAssociation.Application {
             default -> submitDirectOperate(control, request);
         };
         if (rejectionStatus != RelayControl.SUCCESS) {
-            cancelSelection();
             session.getContext().metrics().rejectedRequests().increment();
+            // First, because the confirmation of the cancellation would otherwise answer a rejected select.
             request.sendStatus(rejectionStatus);
+            cancelSelection();
         }
     }
 

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The simulator's record: the true and reported value of each point over time, and each movement of a drive. */
 final class FieldHistory {
@@ -109,14 +110,21 @@ final class FieldHistory {
                 .path("stations")
                 .valueStream()
                 .filter(station -> station.hasNonNull("iec104") || station.hasNonNull("dnp3"))
-                .filter(station -> station.path(station.hasNonNull("dnp3") ? "dnp3" : "iec104")
-                        .path("behaviors")
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .toList()
-                        .containsAll(behaviors))
+                .filter(station -> listBehaviors(station).containsAll(behaviors))
                 .map(station -> station.path("id").asText())
                 .collect(Collectors.toSet());
+    }
+
+    /** DNP3 has no termination of a command. */
+    private static List<String> listBehaviors(JsonNode station) {
+        boolean usesDnp3 = station.hasNonNull("dnp3");
+        return Stream.concat(
+                        station.path(usesDnp3 ? "dnp3" : "iec104")
+                                .path("behaviors")
+                                .valueStream()
+                                .map(JsonNode::asText),
+                        usesDnp3 ? Stream.of("NO_COMMAND_TERMINATION") : Stream.empty())
+                .toList();
     }
 
     private void addEvent(JsonNode event) {

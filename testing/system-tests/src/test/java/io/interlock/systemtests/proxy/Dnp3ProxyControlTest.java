@@ -103,6 +103,18 @@ class Dnp3ProxyControlTest extends AbstractDnp3ProxyTest {
     }
 
     @Test
+    void selectBeyondTheRateLimitIsRejected() throws IOException {
+        startProxy("");
+        sendControl(SELECT, CLOSE_SPARE);
+        for (int count = 0; count < 2_100; count++) {
+            scada.sendRequest(ScriptedDnp3Master.OUTSTATION_ADDRESS, SELECT + CLOSE_SPARE);
+        }
+        runForMs(1_000);
+        assertThat(describeResponse(scada.responses.getLast())).isEqualTo("status " + RelayControl.TOO_MANY_OPS);
+        assertThat(sendControl(OPERATE, CLOSE_SPARE)).isEqualTo(NO_SELECT);
+    }
+
+    @Test
     void operateOfAVoidedPermitIsInhibited() throws IOException {
         startProxy("");
         sendControl(SELECT, CLOSE_SPARE);
