@@ -111,6 +111,12 @@ The 200-fault check failed `RECOVERY` twice after `HOLD_DISPATCHES`, which block
 | Each gateway closes its connection after 3 s without progress. The leader granted all stations of the first to the second, 33 ms before that closed too. After the fault they had new connections, SCADA interrogations and quarantines. | A keep-alive states the age of the oldest unanswered one, and from 2 s on its gateway gets no grant | `standbyThatDoesNotHearTheLeaderGetsNoGrant` |
 | After a pause of both gateways, the standby took its own pause for a lost quorum, and started 15 connections for the SCADA within 1 ms | A gateway is leaderless only 1 s after it has resumed | `resumedStandbyDoesNotStartForTheScada` |
 
+### Openings at a silent station
+
+With 420 dialed stations, restorations had a slowest answer of 158 to 174 ms outside any fault. By reading, an opening at a silent station waited 150 ms from each of the standby's link tests, which such a station never answers.
+It now waits 30 ms plus the standby's round trip to the leader, and the full time only once a start is under way (`openingAtASilentStationWaitsOnlyBrieflyForTheStandby`).
+The price: if only the owner's link has failed, and the standby's has a round trip above 5 ms, an opening during its test can go to the dead link.
+
 ### The station link's reports
 
 A trip and reclose was lost if the only gateway that had received it reached no replica and was killed.

@@ -268,6 +268,12 @@ final class ActiveGatewaySelector {
         return latest == null ? null : latest.timeNs();
     }
 
+    /** Returns the standby whose test of its link has not led to a start, or null. */
+    @Nullable
+    String findTestingGateway() {
+        return pendingLinkTest == null ? null : pendingLinkTest.gateway();
+    }
+
     /** Activates the standby {@code gateway}, whose outstation has answered a test, if that is still due. */
     void applyLinkTestSuccess(String gateway, long nowNs) {
         if (isAbout(pendingLinkTest, gateway)) {

@@ -275,6 +275,14 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         return activationNs == null ? abandonTimesNsByStation.get(station) : activationNs;
     }
 
+    /** Returns the session of the standby that is testing its link to {@code station}, or null. */
+    @Nullable
+    GatewaySession findTestingSession(String station) {
+        ActiveGatewaySelector selector = selectorsByStation.get(station);
+        String gateway = selector == null ? null : selector.findTestingGateway();
+        return gateway == null ? null : sessionByGateway.get(gateway);
+    }
+
     private ActiveGatewaySelector getOrCreateSelector(List<String> stations) {
         ActiveGatewaySelector known = selectorsByStation.get(stations.getFirst());
         ActiveGatewaySelector selector = known == null ? new ActiveGatewaySelector(this) : known;

@@ -23,6 +23,9 @@ final class CommandGate {
     /** Runs from the activation, so that a silent station delays few openings. It leaves time to answer within 250 ms. */
     private static final long MAX_DELAY_NS = MILLISECONDS.toNanos(150);
 
+    /** A station that is silent for the standby too never answers its link test. This exceeds the 20 ms for which a gateway holds a success. */
+    private static final long LINK_TEST_DELAY_NS = MILLISECONDS.toNanos(30);
+
     /** A running gateway answers the announcement of a new leader within this time, plus its round trip. */
     private static final long CONTACT_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
@@ -109,7 +112,7 @@ final class CommandGate {
         if (changeStartNs == null) {
             admission.run();
         } else {
-            admitWhenDeliverable(target.station(), admission, changeStartNs + MAX_DELAY_NS);
+            admitWhenDeliverable(target.station(), admission, changeStartNs);
         }
     }
 
@@ -125,11 +128,19 @@ final class CommandGate {
                                 .isIec104());
     }
 
-    private void admitWhenDeliverable(String station, Runnable admission, long deadlineNs) {
-        if (isDeliverable(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
+    private void admitWhenDeliverable(String station, Runnable admission, long changeStartNs) {
+        GatewaySession testing = activeGateways.findTestingSession(station);
+        long remainingNs = changeStartNs
+                - loop.getMonotonicTimeNs()
+                + (testing == null
+                        ? MAX_DELAY_NS
+                        : Math.min(MAX_DELAY_NS, LINK_TEST_DELAY_NS + testing.getBoundedRoundTripNs()));
+        if (isDeliverable(station) || remainingNs <= 0) {
             admission.run();
         } else {
-            loop.schedule(CHECK_INTERVAL_NS, () -> admitWhenDeliverable(station, admission, deadlineNs));
+            loop.schedule(
+                    Math.min(CHECK_INTERVAL_NS, remainingNs),
+                    () -> admitWhenDeliverable(station, admission, changeStartNs));
         }
     }
 

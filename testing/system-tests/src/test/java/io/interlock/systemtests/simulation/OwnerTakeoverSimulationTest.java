@@ -88,6 +88,21 @@ class OwnerTakeoverSimulationTest extends AbstractOwnerTest {
         assertThat(cluster.log.getState().getOwnership().findOwner("A")).isEqualTo(owner);
     }
 
+    /** The openings meet every phase of the standby's link tests, which the station never answers. */
+    @Test
+    void openingAtASilentStationWaitsOnlyBrieflyForTheStandby() {
+        startCluster();
+        cluster.impairStation("A", true, 0);
+        cluster.runForMs(3_000);
+
+        for (int index = 0; index < 30; index++) {
+            long startNs = cluster.world.getTimeNs();
+            submitCommand(BREAKER, Action.OPEN, false);
+            assertThat(cluster.world.getTimeNs() - startNs).isLessThan(MILLISECONDS.toNanos(50));
+            cluster.runForMs(70);
+        }
+    }
+
     /** The previous owner's close is lost, so the station repeats the trip only after t1, behind the reclose. */
     @Test
     void eventThatASharedQueueRepeatsOutOfOrderLeavesNoPointUnknown() {
