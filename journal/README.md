@@ -16,6 +16,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Concurrent checks](concurrent-checks.md)
 - [The CPU time of a replica](replica-cpu-time.md)
 - [Searches on contracted stations](contracted-searches.md)
+- [The cost of a check in a real cluster](cluster-checks.md)
 - [Cluster identity and forced recovery](cluster-identity.md)
 - [Start-up and the first command](cold-start.md)
 - [Finding the permits that a command conflicts with](conflicts.md)

@@ -149,12 +149,13 @@ has the fix of the circuit search. The traces marked new have seeds 901 to 906, 
 
 ## Next steps
 
+[A later page](cluster-checks.md) has the wind farms, the real cluster's traffic, and what remains after those.
+
 - **Supports for contracted proofs.** In the new reclosing trace, three openings take about 500,000 steps. One of them proves `DISCONNECTOR_IN_TRAVEL` again for 61 permits. A blackout with wind farms has a mean of about 10,000
   steps for the same reason, and because a farm makes the dead area possibly live.
 - **`StormBenchmark --trips BLACKOUT --permits 1000 --silent-percent 20`** still leaves 7 of 2,673 unproven, and voids 87 permits without a proof. Its openings use up their limit on many
   conflicts, some of 60,000 to 177,000 steps under `DISCONNECTOR_IN_TRAVEL` or `ENERGIZE_EARTHED`. The generated traces of auto-reclose have no such request.
 - **Compact records** that store the target vertex, kind and switch of each exit would spare most cache misses of long searches.
-- **An ISSUED permit whose own device has turned unknown** can never be dispatched, so the specification allows ignoring it. The oracle needs that latitude first.
 - **The first long search after a mass silence** contracts 2,100 stations in each context, which takes about 40 ms.
 - **Held loads** are tried one instance at a time. Two requests of `mostly-silent-crowded` take 218,000 steps for that.
 - A portable earth lists the obligations of all permits: about 5 ms with 4,200.

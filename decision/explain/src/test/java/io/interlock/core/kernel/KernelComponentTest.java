@@ -44,6 +44,7 @@ import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +130,9 @@ class KernelComponentTest {
             }
             index.applyChanges(checker);
 
-            assertThat(index.getWatchers(earth).contains(device)).isEqualTo(reading == Reading.OPEN);
+            IntSet watchers = new IntOpenHashSet();
+            index.addWatchers(earth, watchers);
+            assertThat(watchers.contains(device)).isEqualTo(reading == Reading.OPEN);
             assertThat(index.listUnprovenDevices(-1).contains(device)).isEqualTo(reading == Reading.CLOSED);
         }
     }

@@ -30,6 +30,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -118,11 +120,12 @@ final class ConflictCheck {
                 .thenComparingInt(obligation -> obligation.category().getNumber()));
         // A support may rely on the absence of all portable earths, which no view of one node contradicts.
         long indexedGroups = movement.device() == IdIndex.ABSENT ? 0 : table.indexedGroups;
-        IntList watchers = index.getWatchers(movement.device());
+        IntSet watchers = new IntOpenHashSet();
+        index.addWatchers(movement.device(), watchers);
         long groups = table.getGroups(movement);
         long exposedGroups = ~indexedGroups;
-        for (int number = 0; number < watchers.size(); number++) {
-            exposedGroups |= addUnsupported(watchers.getInt(number), groups & indexedGroups, new HashMap<>());
+        for (int watcher : watchers.toIntArray()) {
+            exposedGroups |= addUnsupported(watcher, groups & indexedGroups, new HashMap<>());
         }
         Int2LongMap groupsByDevice = new Int2LongOpenHashMap(0);
         exposedGroups |= index.getUnprovenGroups();
@@ -167,7 +170,7 @@ final class ConflictCheck {
     }
 
     /** If many are unproven, it keeps those in the region, until one region has shown that this removes too few. */
-    private IntList listUnwatched(long group, @Nullable Exposure exposure, IntList watchers) {
+    private IntList listUnwatched(long group, @Nullable Exposure exposure, IntSet watchers) {
         IntList devices = index.listUnprovenDevices(group);
         devices.addAll(watchers);
         int count = devices.size();
@@ -263,21 +266,28 @@ final class ConflictCheck {
                         UnprovenIslandRule.defineConflict(
                                 obligation.movement(), movement, RuleScope.of(view.getModel())))
                 : unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
+        boolean isUnbounded = (groups & boundedGroups) == 0;
+        // No feature bounds the sides of a synchronous area, so they usually are the whole grid.
+        boolean defersRegions = claim.rule() == ReasonCode.UNSYNCHRONIZED_PARALLEL && !movement.isClose();
         boolean isSafe = claim.formula().isConstant(false)
                 || passesHoldsAfterOpening(obligation, view)
                 || (!defersCondition && stillPasses.getAsBoolean())
-                || ((groups & boundedGroups) == 0
+                || (isUnbounded
                         && shortProofCount++ < MAX_SHORT_PROOF_COUNT
                         && checker.isLemmaProven(claim.formula(), claim.facts()))
-                || ((groups & boundedGroups) == 0
-                        && regions.excludesDevice(obligation.movement().device(), groups)
-                        && (view.tripVersion() == Facts.NO_TRIPS
-                                || reclose.excludesDevice(obligation.movement().device(), groups)))
+                || (isUnbounded && !defersRegions && isOutsideRegions(obligation, groups, view))
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || checker.isProven(claim)
+                || (isUnbounded && defersRegions && isOutsideRegions(obligation, groups, view))
                 || (checker.prover().requestsPermitProof(claim)
                         && (stillPasses.getAsBoolean() || checker.isProven(claim)));
         return isSafe ? null : claim;
+    }
+
+    private boolean isOutsideRegions(Obligation obligation, long groups, Facts view) {
+        int device = obligation.movement().device();
+        return regions.excludesDevice(device, groups)
+                && (view.tripVersion() == Facts.NO_TRIPS || reclose.excludesDevice(device, groups));
     }
 
     private boolean isSeparate(Obligation obligation, long groups) {

@@ -150,8 +150,8 @@ final class ExposedRegions {
             boolean isRepeated =
                     previous != null && previous.view() == exposure.view() && previous.lacking() == exposure.lacking();
             if (!isRepeated
-                    && !isSeparate(obligation, exposure, movement, obligation.movement(), stepLimit)
-                    && !isSeparate(obligation, exposure, obligation.movement(), movement, stepLimit)) {
+                    && !isSeparate(obligation, exposure, obligation.movement(), movement, stepLimit)
+                    && !isSeparate(obligation, exposure, movement, obligation.movement(), stepLimit)) {
                 return false;
             }
             previous = exposure;

@@ -51,7 +51,7 @@ final class PermitIndex {
     /** The table that has all indexed groups. */
     private final ExposureTable table;
 
-    private final Int2ObjectMap<IntList> blocksByDevice = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<List<Support>> supportsByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<IntList> devicesByBlock = new Int2ObjectOpenHashMap<>();
     private final Int2LongMap unprovenGroupsByDevice = new Int2LongLinkedOpenHashMap();
     private final Int2ObjectMap<List<ExposureTable.Row>> rowsByPermitType = new Int2ObjectOpenHashMap<>();
@@ -79,17 +79,13 @@ final class PermitIndex {
     /** Notes all changes of the state before anything that may throw, updates some devices, renews a few proofs, and returns whether more await either. */
     boolean applyChanges(ClaimChecker checker) {
         IntSet devices = new IntOpenHashSet();
-        // A station that falls silent changes all keys of its blocks.
-        IntSet visitedBlocks = new IntOpenHashSet();
         if (!state.replayChanges(changeCount, key -> {
-            if (visitedBlocks.add(key / Support.BLOCK_SIZE)) {
-                devices.addAll(getWatchers(key));
-            }
-            if ((state.getStatus(key) & Status.PERMITS) != 0 || blocksByDevice.containsKey(key)) {
+            addWatchers(key, devices);
+            if ((state.getStatus(key) & Status.PERMITS) != 0 || supportsByDevice.containsKey(key)) {
                 devices.add(key);
             }
         })) {
-            devices.addAll(blocksByDevice.keySet());
+            devices.addAll(supportsByDevice.keySet());
             devices.addAll(IntList.of(state.listOutstandingDevices()));
         }
         changeCount = state.getChangeCount();
@@ -170,9 +166,16 @@ final class PermitIndex {
         return obligations;
     }
 
-    /** Returns the devices with a watched support that may have {@code key}. */
-    IntList getWatchers(int key) {
-        return devicesByBlock.getOrDefault(key / Support.BLOCK_SIZE, IntList.of());
+    /** Adds to {@code devices} those with a watched support that has {@code key}. */
+    void addWatchers(int key, IntSet devices) {
+        devicesByBlock.getOrDefault(key / Support.BLOCK_SIZE, IntList.of()).forEach(device -> {
+            for (Support support :
+                    devices.contains(device) ? List.<Support>of() : requireNonNull(supportsByDevice.get(device))) {
+                if (support.hasKey(key)) {
+                    devices.add(device);
+                }
+            }
+        });
     }
 
     /** Returns the groups in which some device may have an obligation that is not watched. */
@@ -197,7 +200,7 @@ final class PermitIndex {
 
     /** Files {@code device} by the supports that are cached now. */
     void updateDevice(int device) {
-        IntList blocks = new IntArrayList();
+        List<Support> supports = new ArrayList<>();
         long unprovenGroups = 0;
         outdatedDevices.remove(device);
         devicesBeforeFirstTrip.remove(device);
@@ -209,8 +212,8 @@ final class PermitIndex {
             Support support = findSupport(obligation, facts);
             if (support == null) {
                 unprovenGroups |= obligation.groupMask() & table.indexedGroups;
-            } else {
-                support.addBlocksTo(blocks);
+            } else if (!supports.contains(support)) {
+                supports.add(support);
             }
         }
         if (unprovenGroups == 0) {
@@ -219,15 +222,16 @@ final class PermitIndex {
         } else if ((unprovenGroups & ~unprovenGroupsByDevice.put(device, unprovenGroups)) != 0) {
             renewalQueue.add(device);
         }
-        IntList previous = state.getOutstanding(device).isEmpty()
-                ? blocksByDevice.remove(device)
-                : blocksByDevice.put(device, blocks);
-        if (!blocks.equals(previous)) {
-            requireNonNullElse(previous, IntList.of())
+        List<Support> previous = state.getOutstanding(device).isEmpty()
+                ? supportsByDevice.remove(device)
+                : supportsByDevice.put(device, supports);
+        if (!supports.equals(previous)) {
+            Support.listBlocks(requireNonNullElse(previous, List.of()))
                     .forEach(block -> requireNonNull(devicesByBlock.get(block)).rem(device));
-            blocks.forEach(block -> devicesByBlock
-                    .computeIfAbsent(block, unused -> new IntArrayList(4))
-                    .add(device));
+            Support.listBlocks(supports)
+                    .forEach(block -> devicesByBlock
+                            .computeIfAbsent(block, unused -> new IntArrayList(4))
+                            .add(device));
         }
     }
 }

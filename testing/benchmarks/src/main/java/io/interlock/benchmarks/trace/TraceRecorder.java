@@ -43,6 +43,12 @@ public final class TraceRecorder implements Callable<Integer> {
     @Nullable
     Path modelFile;
 
+    @Option(names = "--skip", description = "The number of requests to omit at the start.")
+    int skippedCount;
+
+    @Option(names = "--limit", description = "The number of requests to record.")
+    int maxRequestCount = Integer.MAX_VALUE;
+
     @Option(names = "--output", required = true)
     Path outputFile = Path.of("");
 
@@ -65,12 +71,13 @@ public final class TraceRecorder implements Callable<Integer> {
     }
 
     /** Before each decision, writes how the recorded state differs from the replica's. */
-    private static final class Recording implements HistoryReplayer.Visitor {
+    private final class Recording implements HistoryReplayer.Visitor {
         private final TopologyState recorded;
         private final GridModel model;
         private final TraceWriter writer;
         private @Nullable TopologyState source;
         private long changeCount;
+        private int requestCount;
 
         Recording(TraceWriter writer) {
             this.writer = writer;
@@ -86,7 +93,8 @@ public final class TraceRecorder implements Callable<Integer> {
                         ? dispatch.permitId()
                         : null;
                 Permit permit = permitId == null ? null : predecessor.findOutstandingPermit(permitId);
-                if (permitId == null || (permit != null && permit.state() == PermitState.ISSUED)) {
+                boolean isChecked = permitId == null || (permit != null && permit.state() == PermitState.ISSUED);
+                if (isChecked && requestCount++ >= skippedCount) {
                     writer.writeVersion(predecessor.getVersion());
                     writeChanges(predecessor.getTopology());
                     writeTrips(predecessor);
@@ -97,7 +105,7 @@ public final class TraceRecorder implements Callable<Integer> {
                     writer.writeRequest(command, permitId);
                 }
             }
-            return true;
+            return requestCount - skippedCount < maxRequestCount;
         }
 
         private void writeChanges(TopologyState state) {

@@ -1,5 +1,7 @@
 package io.interlock.core.kernel.logic;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
@@ -71,19 +73,15 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
                     && Mode.WORLD.getValue(facts.state().getStatus(position.device())) != Truth.UNCERTAIN;
         }
         GridWideElements shared = traversal.getGraphs().getGridWideElements(facts);
-        IntStream devices;
-        if (feature == Feature.RECENT_CLOSING) {
-            boolean isShared =
-                    !fixesKnownSwitch && frame.view() == View.CONDUCTING && (barrierFeatures & Feature.SOURCE) != 0;
-            devices = isShared
-                    ? shared.streamRecentClosings(start, traversal)
-                    : GridWideElements.findRecentClosings(facts, frame, traversal)
-                            .intStream();
-        } else {
-            devices = fixesKnownSwitch
-                    ? facts.streamTravelingDevices()
-                    : shared.listTravelingDisconnectors(traversal).intStream();
+        boolean isShared = !fixesKnownSwitch && frame.view() == View.CONDUCTING;
+        if (feature == Feature.RECENT_CLOSING && !(isShared && (barrierFeatures & Feature.SOURCE) != 0)) {
+            return requireNonNull(listElements(facts, traversal, Long.MAX_VALUE));
         }
+        IntStream devices = feature == Feature.RECENT_CLOSING
+                ? shared.streamRecentClosings(start, traversal)
+                : fixesKnownSwitch
+                        ? facts.streamTravelingDevices()
+                        : shared.listTravelingDisconnectors(traversal).intStream();
         WorldSet worlds = new WorldSet(facts);
         return IntArrayList.toList(devices.filter(device -> isElement(worlds, device)));
     }

@@ -82,7 +82,7 @@ public final class GraphSelector {
     /** Returns the lists for the replaced key of {@code facts}. All proofs of one check share them. */
     GridWideElements getGridWideElements(Facts facts) {
         if (elements == null || !elements.isValidFor(facts)) {
-            elements = new GridWideElements(facts.state(), facts.replacedKey());
+            elements = new GridWideElements(facts.state(), facts.replacedKey(), elements);
         }
         return elements;
     }

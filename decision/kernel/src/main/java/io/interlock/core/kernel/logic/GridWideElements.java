@@ -5,6 +5,7 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -14,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,14 @@ final class GridWideElements {
 
     private long islandGeneration;
 
-    GridWideElements(NetworkState state, int commandedDevice) {
+    private UnobservedPoints unobserved = new UnobservedPoints(IntList.of(), Support.UNWATCHABLE);
+
+    /** On all facts that agree with {@code support}, {@code points} has those at each node that a grid-following source reaches unobserved. */
+    private record UnobservedPoints(IntList points, Support support) {}
+
+    /** {@code previous} must be of the same model. Few changes concern the bay of a grid-following source, so its search is kept. */
+    GridWideElements(NetworkState state, int commandedDevice, @Nullable GridWideElements previous) {
+        unobserved = previous == null ? unobserved : previous.unobserved;
         widest = new Facts(state).withStatus(commandedDevice, Status.UNKNOWN).withTripsAfter(Long.MIN_VALUE);
         changeCount = state.getChangeCount();
     }
@@ -58,7 +65,7 @@ final class GridWideElements {
     /** Returns those that {@code start} may reach without a grid-forming source. All permits of a dead area share the searches for that. */
     IntStream streamRecentClosings(int start, Traversal traversal) {
         if (recentClosings == null) {
-            recentClosings = findRecentClosings(widest, Frame.CONDUCTING, traversal);
+            recentClosings = findRecentClosings(traversal);
         }
         Graph graph = traversal.getGraphs().selectGraph(widest, Frame.CONDUCTING, Level.COARSE);
         long generation = traversal.getGraphs().getContraction(widest.state()).getGeneration();
@@ -100,29 +107,30 @@ final class GridWideElements {
      * Returns the switches that may have closed recently, at the nodes that a grid-following source reaches without being observed. On
      * any readings, such a switch has moved, has a permit, may reclose, or is the commanded one.
      */
-    static IntList findRecentClosings(Facts facts, Frame frame, Traversal traversal) {
-        Graph graph = SingleNodeGraph.of(facts);
-        IntSet devices = new IntRBTreeSet();
-        IntConsumer collector = point -> {
-            if (facts.getModel().getNode2(point) != IdIndex.ABSENT
-                    && (point == facts.replacedKey()
-                            || facts.hasQualifier(point)
-                            || facts.state().isReclosing(point)
-                            || (facts.state().getStatus(point) & Status.PERMITS) != 0)) {
-                devices.add(point);
-            }
-        };
-        traversal.visitRegion(
-                new WorldSet(facts),
-                frame.withView(View.OBSERVATION),
-                facts.getFeatureIndex().getFollowingSourceNodes(),
-                new Barrier(Feature.SENSOR),
-                Long.MAX_VALUE,
-                node -> {
-                    graph.forEachPoint(node, collector);
-                    return true;
-                });
-        return new IntArrayList(devices);
+    private IntList findRecentClosings(Traversal traversal) {
+        if (!unobserved.support.agreesWith(widest)) {
+            Support.Recorder recorder = new Support.Recorder();
+            WorldSet worlds = new WorldSet(widest.withRecorder(recorder));
+            IntList sources = widest.getFeatureIndex().getFollowingSourceNodes();
+            IntSet points = new IntRBTreeSet();
+            Frame frame = Frame.CONDUCTING.withView(View.OBSERVATION);
+            traversal.visitRegion(worlds, frame, sources, new Barrier(Feature.SENSOR), Long.MAX_VALUE, node -> {
+                SingleNodeGraph.of(widest).forEachPoint(node, points::add);
+                return true;
+            });
+            // A logged proof numbers the elements, so the list must not depend on earlier states: even a smaller region
+            // ends the support.
+            points.forEach(worlds.getFacts()::getStatus);
+            points.forEach(worlds.getFacts()::hasQualifier);
+            unobserved = new UnobservedPoints(new IntArrayList(points), new Support(recorder));
+        }
+        IntList devices = new IntArrayList(unobserved.points);
+        devices.removeIf(point -> widest.getModel().getNode2(point) == IdIndex.ABSENT
+                || !(point == widest.replacedKey()
+                        || widest.hasQualifier(point)
+                        || widest.state().isReclosing(point)
+                        || (widest.state().getStatus(point) & Status.PERMITS) != 0));
+        return devices;
     }
 
     boolean isValidFor(Facts facts) {

@@ -2,7 +2,10 @@ package io.interlock.core.kernel.network;
 
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
@@ -84,16 +87,19 @@ public final class Support {
         }
     }
 
-    /** Adds to {@code blocks} those of the keys that it lacks. */
-    public void addBlocksTo(IntList blocks) {
-        int previous = -1;
-        for (int key : keys) {
-            int block = key / BLOCK_SIZE;
-            if (block != previous && blocks.lastIndexOf(block) < 0) {
-                blocks.add(block);
+    /** Returns the blocks of the keys of {@code supports}. */
+    public static IntSet listBlocks(List<Support> supports) {
+        IntSet blocks = new IntOpenHashSet();
+        for (Support support : supports) {
+            for (int key : support.keys) {
+                blocks.add(key / BLOCK_SIZE);
             }
-            previous = block;
         }
+        return blocks;
+    }
+
+    public boolean hasKey(int key) {
+        return getKeys().contains(key);
     }
 
     /** Returns, for each status, the set of the statuses that {@code allows} in its place. */

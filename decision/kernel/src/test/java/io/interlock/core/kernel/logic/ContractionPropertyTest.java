@@ -250,6 +250,21 @@ class ContractionPropertyTest {
         });
     }
 
+    /** A logged proof numbers the elements, so a verifier must list the same ones, whichever states it has searched before. */
+    @Test
+    void listsTheSameRecentClosingsAsANewTraversal() {
+        assertForEachQuery(query -> {
+            Facts facts = query.worlds.getFacts().withCommandedDevice(query.network.drawDevice());
+            Domain domain =
+                    new Domain(Frame.CONDUCTING, query.network.drawNode(), Feature.RECENT_CLOSING, Feature.SOURCE);
+            IntList expected = domain.listGridWideElements(facts, new Traversal(facts.getModel(), new CountingMeter()));
+
+            assertThat(domain.listGridWideElements(facts, query.traversal).toIntArray())
+                    .containsExactly(expected.toIntArray());
+            return !expected.isEmpty();
+        });
+    }
+
     /** {@code check} returns whether the query had the case that it is about. A twentieth of all must. */
     private static void assertForEachQuery(Predicate<Query> check) {
         int relevantCount = 0;

@@ -10,6 +10,7 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the nodes that do not certainly reach a {@link Barrier}. It examines each certain component once, and only
@@ -27,10 +28,22 @@ final class BarrierFilter implements IntPredicate {
     /** The indices in {@link #component} of the nodes that lead toward a source. */
     private final PooledList preferredIndices;
 
+    /** Whether the components of the barrier's nodes are all that is blocked, so that no other needs a search. */
+    private final boolean listsBlockedNodes;
+
+    /** Null while the constructor lists the components of the barrier's nodes. */
+    private @Nullable BarrierFilter sharedFilter;
+
     private boolean isTruncated;
     private long visitCount;
 
-    BarrierFilter(SearchCache cache, Frame frame, Barrier barrier, int maxComponentSize) {
+    /** {@code sharedFilter} is for the same barrier without assumptions. What it blocks is blocked here too, without a search. */
+    BarrierFilter(
+            SearchCache cache,
+            Frame frame,
+            Barrier barrier,
+            int maxComponentSize,
+            @Nullable BarrierFilter sharedFilter) {
         this.maxComponentSize = maxComponentSize;
         Workspace workspace = cache.workspace;
         graph = new SearchGraph(cache, frame, Truth.TRUE);
@@ -49,11 +62,13 @@ final class BarrierFilter implements IntPredicate {
             }
             blockedNodes.addNode(vertex);
         });
+        listsBlockedNodes = barrier.features() == Feature.NONE && partialAtoms.isEmpty() && !isTruncated;
+        this.sharedFilter = sharedFilter;
     }
 
     @Override
     public boolean test(int node) {
-        if (!examinedNodes.addNode(node)) {
+        if (listsBlockedNodes || !examinedNodes.addNode(node)) {
             return !blockedNodes.containsNode(node);
         }
         boolean isBlocked = examineComponent(node);
@@ -84,7 +99,9 @@ final class BarrierFilter implements IntPredicate {
             graph.requireShortSearch(visitCount++);
             graph.workspace.addVisits(1);
             int node = component.getInt(preferredIndices.getSize() == 0 ? head++ : preferredIndices.popInt());
-            if (graph.isTarget(barrierAtom, node) || graph.isAnyTarget(node, partialAtoms)) {
+            if (graph.isTarget(barrierAtom, node)
+                    || graph.isAnyTarget(node, partialAtoms)
+                    || (sharedFilter != null && !sharedFilter.test(node))) {
                 return true;
             }
             EdgeRange exits = graph.selectExits(node);

@@ -36,6 +36,7 @@ final class Bounds {
     private static final int STEPS_PER_ELEMENT = 64;
 
     private static final int MIN_GRID_WIDE_VISITS = 512;
+    private static final int MAX_LOCAL_ELEMENT_COUNT = 16;
 
     private static final int MAX_REFUTED_ELEMENT_COUNT = 4_096;
     private static final int TRIED_ELEMENT_COUNT = 64;
@@ -187,11 +188,15 @@ final class Bounds {
             return attempt;
         }
         Facts facts = cache.worlds.getFacts();
-        if (domain.hasGridWideList() && attempt.limit >= MIN_GRID_WIDE_VISITS) {
+        boolean expectsNoElement = budget.expectsNoRecentClosing && domain.feature() == Feature.RECENT_CLOSING;
+        if (domain.hasGridWideList() && (expectsNoElement || attempt.limit >= MIN_GRID_WIDE_VISITS)) {
             IntList elements = attempt.elements.isEmpty()
                     ? domain.listGridWideElements(facts, cache.workspace.traversal())
                     : attempt.elements;
             attempt.elements = elements;
+            if (expectsNoElement && !elements.isEmpty()) {
+                throw new Budget.ExhaustedException();
+            }
             budget.addSteps(elements.size());
             if ((long) STEPS_PER_ELEMENT * elements.size() < visitLimit) {
                 return completeDomain(attempt, new Step.Enumeration(domain, true), elements);
@@ -205,12 +210,18 @@ final class Bounds {
         }
         budget.requireSteps();
         attempt.limit = visitLimit;
-        return region.isComplete() && region.getVisitCount() <= visitLimit
-                ? completeDomain(
-                        attempt,
-                        new Step.Enumeration(domain, false),
-                        selectTriedElements(domain, listElements(domain, region, budget)))
-                : attempt;
+        if (!region.isComplete() || region.getVisitCount() > visitLimit) {
+            return attempt;
+        }
+        IntList elements = listElements(domain, region, budget);
+        // A dead area has hundreds of elements in a few vertices, and the list of the whole grid omits most of them.
+        if (domain.hasGridWideList() && cache.level != null && elements.size() > MAX_LOCAL_ELEMENT_COUNT) {
+            IntList gridWideElements = domain.listGridWideElements(facts, cache.workspace.traversal());
+            if (gridWideElements.size() < elements.size()) {
+                return completeDomain(attempt, new Step.Enumeration(domain, true), gridWideElements);
+            }
+        }
+        return completeDomain(attempt, new Step.Enumeration(domain, false), selectTriedElements(domain, elements));
     }
 
     /** The operands of a quantifier are numbered in the kernel's order, so a domain that has any is listed by its code. */

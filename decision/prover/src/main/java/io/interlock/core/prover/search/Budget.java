@@ -3,6 +3,8 @@ package io.interlock.core.prover.search;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.ProofChecker;
 import io.interlock.core.kernel.logic.Truth;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The work limit of one search. It counts steps, not time, so that a search is reproducible. */
 final class Budget {
@@ -12,9 +14,18 @@ final class Budget {
     /** Whether a {@link PathRouter} of this search has failed, or a long filter costs little beside the work so far. */
     boolean usesLongFilters;
 
+    /** Whether the recent closings are listed for the whole grid at once, and the search ends if its start may reach one. */
+    boolean expectsNoRecentClosing;
+
     private final Workspace workspace;
     private final long firstStep;
     private final long stepLimit;
+
+    /** The budget of which this is a part, or this one. */
+    private Budget whole = this;
+
+    /** For each point, the number of forbidden paths of this search that have used it. */
+    private @Nullable Int2IntOpenHashMap violationCounts;
 
     /** Ends a search without a result. */
     static final class ExhaustedException extends RuntimeException {
@@ -41,9 +52,16 @@ final class Budget {
     /** Returns a budget for the next {@code stepCount} steps of the same search. */
     Budget createPart(long stepCount) {
         Budget part = new Budget(workspace, stepCount);
+        part.whole = this;
         part.usesLongFilters =
                 usesLongFilters || Workspace.VISITS_PER_STEP * getUsedSteps() > PathRouter.LONG_COMPONENT_SIZE;
         return part;
+    }
+
+    /** Records that a forbidden path has used {@code point}, and returns how many earlier ones have. */
+    int countViolation(int point) {
+        whole.violationCounts = whole.violationCounts == null ? new Int2IntOpenHashMap() : whole.violationCounts;
+        return whole.violationCounts.addTo(point, 1);
     }
 
     long getStepLimit() {

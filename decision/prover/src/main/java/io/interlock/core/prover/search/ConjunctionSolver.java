@@ -176,14 +176,24 @@ final class ConjunctionSolver {
         return literals.contains(new Literal(atom, true)) || literals.contains(new Literal(atom, false));
     }
 
-    /** Returns the first of {@code points} that the forbidden path of {@code violation}, if any, uses. */
-    private static int selectPoint(WorldSet worlds, IntList points, @Nullable ForbiddenPath violation) {
+    /**
+     * Returns, of the uncertain points on the forbidden path of {@code violation}, the first that most such paths have used, or else the first
+     * of {@code points}. Splits on switches that have alternatives, such as the bays between two busbars, would multiply the cases.
+     */
+    private int selectPoint(WorldSet worlds, IntList points, @Nullable ForbiddenPath violation) {
         if (violation != null) {
             Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
+            int selected = IdIndex.ABSENT;
+            int maxCount = -1;
             for (int edge : violation.search.getResult().edges().toIntArray()) {
                 if (worlds.getEdgeValue(violation.literal.atom().frame(), edge) == Truth.UNCERTAIN) {
-                    return adjacency.getElement(edge);
+                    int count = budget.countViolation(adjacency.getElement(edge));
+                    selected = count > maxCount ? adjacency.getElement(edge) : selected;
+                    maxCount = Math.max(maxCount, count);
                 }
+            }
+            if (selected != IdIndex.ABSENT) {
+                return selected;
             }
         }
         if (points.isEmpty()) {

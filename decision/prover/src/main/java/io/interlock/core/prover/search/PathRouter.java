@@ -1,5 +1,6 @@
 package io.interlock.core.prover.search;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula.Literal;
@@ -12,6 +13,8 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -115,16 +118,25 @@ final class PathRouter {
         BarrierFilter filter = createFilter(cache, atom, barrier);
         SearchGraph graph = new SearchGraph(cache, atom.frame(), Truth.UNCERTAIN);
         IntPredicate narrowFilter = addLargerFrames(cache, graph, atom, filter);
-        PathFinder.Result path = searchPath(cache, PathSearch.startWithin(graph, atom, narrowFilter), atom, barrier);
+        PathFinder.Result path = searchPath(cache, graph, atom, narrowFilter, barrier);
         if (!path.isFound() && !narrowFilter.equals(filter)) {
             // No cut proves that the narrow filter leaves no path, so the search needs a route on which it can split.
-            path = searchPath(cache, PathSearch.startWithin(graph, atom, filter), atom, barrier);
+            path = searchPath(cache, graph, atom, filter, barrier);
         }
         hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
         return path;
     }
 
-    private PathFinder.Result searchPath(SearchCache cache, PathSearch search, Atom atom, Barrier barrier) {
+    private PathFinder.Result searchPath(
+            SearchCache cache, SearchGraph graph, Atom atom, IntPredicate filter, Barrier barrier) {
+        PathSearch search = PathSearch.startWithin(graph, atom, filter);
+        if (graph.isContracted
+                && budget.advanceSearch(search, CutSearch.EXACT_VISIT_LIMIT) == PathFinder.Outcome.LIMIT_REACHED) {
+            PathFinder.Result path = searchAlongCoarseRoute(graph, atom, filter);
+            if (path != null) {
+                return path;
+            }
+        }
         if (budget.advanceSearch(search, 2 * CutSearch.EXACT_VISIT_LIMIT) == PathFinder.Outcome.LIMIT_REACHED
                 && CutSearch.ofStart(cache, atom, barrier).checkOnCoarseGraph()) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
@@ -132,6 +144,29 @@ final class PathRouter {
         if (budget.advanceSearch(search, UNGUIDED_ROUTE_VISITS) == PathFinder.Outcome.LIMIT_REACHED) {
             search.followCoarseRoute(barrier);
         }
+        return completeSearch(search);
+    }
+
+    /**
+     * Finds a route on the coarse graph, which crosses a silent station in one visit, and then a path within the stations of that route.
+     * Returns null if those have none, because a coarse vertex hides the open switches and the barrier inside it.
+     */
+    private PathFinder.@Nullable Result searchAlongCoarseRoute(SearchGraph graph, Atom atom, IntPredicate filter) {
+        SearchGraph coarse =
+                new SearchGraph(new SearchCache(graph.worlds, graph.workspace, Level.COARSE), graph.frame, graph.bound);
+        PathFinder.Result route = completeSearch(PathSearch.startWithin(
+                coarse, atom, vertex -> !coarse.vertices.isExact(vertex) || filter.test(vertex)));
+        if (!route.isFound()) {
+            return route;
+        }
+        IntSet corridor = IntOpenHashSet.of(coarse.findVertex(atom.start()));
+        route.edges().forEach(edge -> corridor.add(coarse.findTarget(edge)));
+        PathFinder.Result path = completeSearch(PathSearch.startWithin(
+                graph, atom, vertex -> corridor.contains(coarse.findVertex(vertex)) && filter.test(vertex)));
+        return path.isFound() ? path : null;
+    }
+
+    private PathFinder.Result completeSearch(PathSearch search) {
         budget.advanceSearch(search, Long.MAX_VALUE);
         budget.requireSteps();
         return search.getResult();
@@ -159,7 +194,16 @@ final class PathRouter {
 
     private BarrierFilter createFilter(SearchCache cache, Atom atom, Barrier barrier) {
         budget.usesLongFilters |= Workspace.VISITS_PER_STEP * budget.getUsedSteps() > LONG_COMPONENT_SIZE;
+        if (!budget.usesLongFilters) {
+            return new BarrierFilter(cache, atom.frame(), barrier, SHORT_COMPONENT_SIZE, null);
+        }
+        // In the view of isolation, open breakers join thousands of vertices of a dead area before the first live one.
+        boolean isShared = cache.getGraph(atom.frame(), Truth.TRUE).isContracted;
         return new BarrierFilter(
-                cache, atom.frame(), barrier, budget.usesLongFilters ? LONG_COMPONENT_SIZE : SHORT_COMPONENT_SIZE);
+                cache,
+                atom.frame(),
+                barrier,
+                LONG_COMPONENT_SIZE,
+                isShared ? cache.getSharedFilter(atom.frame(), barrier) : null);
     }
 }

@@ -7,9 +7,9 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
-/** A set of pairs of a permit and a formula. Direct-mapped, and so bounded: it may forget any of them. */
+/** A set of pairs of a permit and a formula. Direct-mapped, and so bounded: it may forget any of them. Threads share it without a lock, because an entry is immutable and a lost update only costs time. */
 final class PermitClaimSet {
-    private static final int ENTRY_COUNT = 4_096;
+    private static final int ENTRY_COUNT = 16_384;
 
     private final @Nullable Entry[] entries = new Entry[ENTRY_COUNT];
 
@@ -26,6 +26,13 @@ final class PermitClaimSet {
     void addClaim(Claim claim) {
         Entry entry = Entry.of(claim);
         entries[entry.computeIndex()] = entry;
+    }
+
+    void removeClaim(Claim claim) {
+        Entry entry = Entry.of(claim);
+        if (entry.equals(entries[entry.computeIndex()])) {
+            entries[entry.computeIndex()] = null;
+        }
     }
 
     boolean containsClaim(Claim claim) {

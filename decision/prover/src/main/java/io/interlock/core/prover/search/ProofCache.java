@@ -37,6 +37,18 @@ public final class ProofCache {
     /** A smaller world is cheap to find again, and the reason that describes it then depends on no earlier request. */
     private static final int MIN_REFUSAL_POINTS = 16;
 
+    /**
+     * The permits whose optional search for a proof that they still pass a rule has reached its limit. Without a support, such a
+     * permit is a candidate for every opening in the grid, and each would repeat that search.
+     */
+    final PermitClaimSet undecidedPermits = new PermitClaimSet();
+
+    /** The permits whose proof of a rule has a support too large to watch, so that an attempt on single nodes is wasted. */
+    final PermitClaimSet unwatchablePermits = new PermitClaimSet();
+
+    /** The permits for which the search for a support has failed in some context. Each other context would repeat it. */
+    final PermitClaimSet unrenewablePermits = new PermitClaimSet();
+
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(ENTRY_COUNT);
 
     /** If the check of {@code steps} needs more than {@code stepLimit}, a new search probably costs less. */

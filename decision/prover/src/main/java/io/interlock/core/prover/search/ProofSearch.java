@@ -48,6 +48,9 @@ public final class ProofSearch implements Prover {
 
     private static final long FIRST_CONFLICT_STEPS = 10_000;
 
+    /** A support with more keys costs more to watch than it saves. */
+    public static final int MAX_SUPPORT_SIZE = 1_024;
+
     private final Workspace workspace;
     private long stepLimit;
     private final Predicate<ReasonCode> isLocked;
@@ -103,11 +106,8 @@ public final class ProofSearch implements Prover {
             case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
             case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED -> proveViolation(claim);
-            case PERMIT_PASSES, LEMMA ->
-                solveWithin(
-                        claim.formula(),
-                        claim.facts(),
-                        new Budget(workspace, Math.min(stepLimit, OPTIONAL_SEARCH_STEPS)));
+            case PERMIT_PASSES -> needsSupport ? renewProof(claim) : new Solution.Undecided();
+            case LEMMA -> solveOptionally(claim);
             case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
         };
         workspace.setNeedsSupport(false);
@@ -123,6 +123,25 @@ public final class ProofSearch implements Prover {
             remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
+    }
+
+    private Solution solveOptionally(Claim claim) {
+        return solveWithin(
+                claim.formula(), claim.facts(), new Budget(workspace, Math.min(stepLimit, OPTIONAL_SEARCH_STEPS)));
+    }
+
+    /** Every context asks for the same renewals. They share a success as a support, and a failure here. */
+    private Solution renewProof(Claim claim) {
+        if (workspace.proofs.unrenewablePermits.containsClaim(claim)
+                && !workspace.failedRenewals.containsClaim(claim)) {
+            return new Solution.Undecided();
+        }
+        Solution solution = solveOptionally(claim);
+        if (!(solution instanceof Solution.Proof) && !isExhausted()) {
+            workspace.proofs.unrenewablePermits.addClaim(claim);
+            workspace.failedRenewals.addClaim(claim);
+        }
+        return solution;
     }
 
     /** Replaces each component before the first case by a path, which a support can have. */
@@ -233,13 +252,15 @@ public final class ProofSearch implements Prover {
 
     @Override
     public boolean expectsSupport(Claim claim) {
-        return !workspace.unwatchablePermits.containsClaim(claim);
+        return !workspace.proofs.unwatchablePermits.containsClaim(claim);
     }
 
     @Override
     public void reportSupport(Claim claim, Support support) {
-        if (!support.isWatchable()) {
-            workspace.unwatchablePermits.addClaim(claim);
+        if (!support.isWatchable() || support.getKeys().size() > MAX_SUPPORT_SIZE) {
+            workspace.proofs.unwatchablePermits.addClaim(claim);
+        } else {
+            workspace.proofs.unrenewablePermits.removeClaim(claim);
         }
     }
 
@@ -399,7 +420,7 @@ public final class ProofSearch implements Prover {
             optionalSteps = getPermitSearchSteps(claim);
             isPermitSearchReduced = optionalSteps < SHORT_SEARCH_STEPS;
             if (optionalSteps == 0) {
-                return new Solution.Undecided();
+                return claim.rule() == ReasonCode.UNPROVEN_ISLAND ? proveObservation(claim) : new Solution.Undecided();
             }
         }
         // Until half of the steps are used, the limit of a conflict does not depend on the proofs that were cached for
@@ -426,8 +447,16 @@ public final class ProofSearch implements Prover {
         if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES
                 && solution instanceof Solution.Undecided
                 && budget.getUsedSteps() >= SHORT_SEARCH_STEPS) {
-            workspace.undecidedPermits.addClaim(claim);
+            workspace.proofs.undecidedPermits.addClaim(claim);
         }
+        return solution;
+    }
+
+    /** All commands in a silent area ask about each of its permits, and can then share this proof. */
+    private Solution proveObservation(Claim stillPasses) {
+        Budget budget = new Budget(workspace, Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
+        Solution solution = ObservationSearch.findProof(stillPasses.formula(), getBounds(stillPasses.facts()), budget);
+        remainingConflictSteps -= budget.getUsedSteps();
         return solution;
     }
 
@@ -458,7 +487,9 @@ public final class ProofSearch implements Prover {
         if (Status.isSilent(stillPasses.facts().getStatus(permit.command().device()))) {
             return 0;
         }
-        return workspace.undecidedPermits.containsClaim(stillPasses) ? OPTIONAL_SEARCH_STEPS : SHORT_SEARCH_STEPS;
+        return workspace.proofs.undecidedPermits.containsClaim(stillPasses)
+                ? OPTIONAL_SEARCH_STEPS
+                : SHORT_SEARCH_STEPS;
     }
 
     private Solution solveWithin(Formula formula, Facts facts, Budget budget) {

@@ -25,7 +25,12 @@ final class SearchCache {
 
     private final Map<Frame, FrameSearches> searchesByFrame = new HashMap<>();
 
+    /** The cache from which {@link #withValues} has derived this one, or this one. */
+    private SearchCache root = this;
+
     private static final class FrameSearches {
+        final Map<Barrier, BarrierFilter> filters = new HashMap<>(0);
+
         @Nullable
         SearchGraph certain;
 
@@ -58,7 +63,12 @@ final class SearchCache {
 
     /** Returns an empty cache for the worlds in which {@code points} have the value {@code isActive}. */
     SearchCache withValues(IntList points, boolean isActive) {
-        return points.isEmpty() ? this : withWorlds(worlds.withValues(points, isActive));
+        if (points.isEmpty()) {
+            return this;
+        }
+        SearchCache derived = withWorlds(worlds.withValues(points, isActive));
+        derived.root = root;
+        return derived;
     }
 
     /** Returns an empty cache on the same level. */
@@ -79,6 +89,13 @@ final class SearchCache {
 
     private FrameSearches getSearches(Frame frame) {
         return searchesByFrame.computeIfAbsent(frame, unused -> new FrameSearches());
+    }
+
+    /** Returns the exact filter for the worlds without assumed values, which all cases share. Assuming a value removes no certain edge. */
+    BarrierFilter getSharedFilter(Frame frame, Barrier barrier) {
+        return root.getSearches(frame)
+                .filters
+                .computeIfAbsent(barrier, unused -> new BarrierFilter(root, frame, barrier, Integer.MAX_VALUE, null));
     }
 
     PathSearch startSearch(Atom atom, Truth bound) {

@@ -26,14 +26,10 @@ public final class Workspace {
     final HoldViolationCache holdViolations = new HoldViolationCache();
     final FeatureNodeCache featureNodes = new FeatureNodeCache();
 
-    /**
-     * The permits whose optional search for a proof that they still pass a rule has reached its limit. Without a support, such a
-     * permit is a candidate for every opening in the grid, and each would repeat that search.
-     */
-    final PermitClaimSet undecidedPermits = new PermitClaimSet();
+    final ProofCache proofs;
 
-    /** The permits whose proof of a rule has a support too large to watch, so that an attempt on single nodes is wasted. */
-    final PermitClaimSet unwatchablePermits = new PermitClaimSet();
+    /** The {@link ProofCache#unrenewablePermits} that this workspace has added. It alone tries them again. */
+    final PermitClaimSet failedRenewals = new PermitClaimSet();
 
     private final NetworkState state;
     private final Int2ObjectLinkedOpenHashMap<char[]> distancesByStation = new Int2ObjectLinkedOpenHashMap<>();
@@ -59,7 +55,8 @@ public final class Workspace {
         }
     }
 
-    public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter, GraphSelector graphs) {
+    public Workspace(NetworkState state, SearchGuide guide, ProofCache proofs, WorkMeter meter, GraphSelector graphs) {
+        this.proofs = proofs;
         this.state = state;
         this.guide = guide;
         this.meter = meter;

@@ -6,6 +6,7 @@ import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.search.ProofSearch;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * share the entries. Thread-safe: a stored array never changes, and a lost update only costs a new proof.
  */
 public final class SweepingSupportCache implements SupportCache {
-    /** A larger support costs more to watch than it saves. */
-    private static final int MAX_SUPPORT_SIZE = 1_024;
-
     /** The entries of a command without a permit are evicted before this many others are authorized. */
     private static final int SWEEP_PERIOD = 4_096;
 
@@ -57,7 +55,7 @@ public final class SweepingSupportCache implements SupportCache {
     public void putEntry(ProvenFormula entry) {
         if (entry.support.equals(Support.EMPTY)
                 || !entry.support.isWatchable()
-                || entry.support.getKeys().size() > MAX_SUPPORT_SIZE) {
+                || entry.support.getKeys().size() > ProofSearch.MAX_SUPPORT_SIZE) {
             return;
         }
         ProvenFormula[] previous = getEntries(entry.commandIndex);

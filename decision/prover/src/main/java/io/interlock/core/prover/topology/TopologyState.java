@@ -94,7 +94,12 @@ public final class TopologyState extends NetworkState {
 
     public Workspace getWorkspace() {
         workspace = workspace == null
-                ? new Workspace(this, getGuide(), getWorkMeter(), getKernel().getGraphs())
+                ? new Workspace(
+                        this,
+                        getGuide(),
+                        getProofCache(),
+                        getWorkMeter(),
+                        getKernel().getGraphs())
                 : workspace;
         return workspace;
     }

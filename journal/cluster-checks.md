@@ -1,0 +1,49 @@
+# The cost of a check in a real cluster
+
+**Problem.** A check of the generated restoration costs about 0.25 ms in a replay. A real cluster's workers spent 1.8 to 3.6 ms on a request, and single checks took 100 to 330 ms.
+
+**Method.** We recorded the history of a real large restoration with wind farms and a mass silence (seed 9411, 250 commands a second, on 12 cores), and replayed its 31,855 requests. The work gate has 2,700 of them as
+`tenfold-cluster-silence`. For the long requests we sampled the stack at every 997th *step*, which gives an exact profile even on a busy machine, and printed each claim with its proof. Steps are exact.
+The machine's load average was 40 to 110, so its times only show shares.
+
+## Why a real check costs more
+
+| Cause | Evidence |
+| --- | --- |
+| Each worker's context repeats the upkeep of the permit index, the contraction and the coloring, and runs on cold caches | The same trace took 0.3 to 0.4 ms on one context, and 1.2 ms on six in turn, with equal steps. That run was also profiled |
+| The generated traces lack what operators leave behind | A command that is dispatched to a station that then falls silent stays outstanding. The real run had 112 such closes in one silent area, and each command there asked about all of them |
+| With wind farms, each of those needs a proof of `UNPROVEN_ISLAND` | 3,000 to 13,000 steps each, for every command: 1.2 million in the worst request |
+| Issued permits at silent stations were protected, although they can never be dispatched | Openings took 160,000 steps for one of them |
+
+The real history has 2,562 steps a request, and the generated restoration 900.
+
+## Changes
+
+Only the last four change the kernel.
+
+| Change | Its own gain, in steps unless noted |
+| --- | --- |
+| `ObservationSearch` refutes only the term "a grid-following source is unobserved", and all commands share that proof | Real history: mean 2,669 to 2,325; maximum 1,054,000 to 355,000 |
+| A dead area's recent closings come from the list for the whole grid, if that is shorter | Blackout with wind farms: mean 23,503 to about 6,700; maximum 827,000 to 271,000. Measured with the kept search below |
+| A long route is first found on the coarse graph, and then within its stations. Three searches of the whole silent area did that before | Mass silence: mean 1,852 to 1,706; routes fell from 40% of its long requests to 10% |
+| All cases of a search share one exact filter for a barrier. In the view of isolation, a dead area has thousands of vertices, and the truncated filter let routes through | Hot stations with wind farms: 7 undecided to 0; mean 5,444 to 1,220; maximum 3,093,000 to 221,000 |
+| A split takes the point that most forbidden paths have used, not the first. Each bay between two busbars doubled the cases | One conflict: 340,000 to 213,000 |
+| Contexts share which permits have no support, and do not repeat a failed renewal | Not measured alone. One context does the same work as before |
+| The search for the nodes around unobserved sources is kept while its support holds | Auto-reclose: mean 3,976 to 3,532; a claim that needs the list 7,900 to 4,400 |
+| An issued permit whose own device has turned unknown is not protected, as the specification allows | Openings in the real mass silence: up to 198,000 before, 72,000 after |
+| The permit index files a permit again only if a support has the changed key, not just its block, and keeps its blocks if the supports are the same | Three contexts: 13.8% of the time to 8.9% |
+| A side is searched from the permit first, and the regions of `UNSYNCHRONIZED_PARALLEL`, which were the whole grid in 188 of 193 long searches, follow the proof | The 5,000 requests around the real mass silence: mean 4,166 to 3,444, measured with the longer searches that we removed |
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Keeping the search for unobserved nodes on its ordinary support | A support only proves that a region does not grow. A logged proof numbers the elements, so a verifier with another history would have rejected it. The support now has the exact status of each point |
+| Searching an island from the claim's start, not from each recent closing | Auto-reclose: mean 3,553 to 3,711 |
+| Always preferring the list for the whole grid on the contracted graph | More permits lost their support: 450 claims of the first real history became about 1,000, with the next attempt |
+| Never renewing a support after one failure | That history's mean rose from 1,812 to 1,905. The context that failed now tries again |
+| Remembering that `ObservationSearch` had failed for a permit | One passing command beside a farm disabled it for good: 58,000 steps instead of 21,000 |
+| Searches of up to 512, 1,024 or 3,072 steps from a permit before a coarse region | At most 0.7% on the recorded trace, and 3 to 13% more with half of the stations silent |
+| A shorter attempt on single nodes after an unwatchable read | 2.4% of the blackout's mean, for six trusted lines |
+
+We had guessed that the missing supports of contracted proofs were the main cost. Checking a cached proof again takes 200 to 1,200 steps. The cost was in proofs that were searched again, and in searches of a whole silent area.
