@@ -141,7 +141,8 @@ public final class DecisionVerifier {
             return agrees
                     ? null
                     : "%s is %s and preempts %s, expected %s and %s"
-                            .formatted(subject, actual, listPreemptedIds(logged), expected, listPreemptedIds(replayed));
+                            .formatted(
+                                    subject, actual, listPreemptedIds(logged), expected, describePreemptions(replayed));
         } catch (RejectedException e) {
             return subject + " should have been rejected: " + e.getMessage();
         }
@@ -193,6 +194,13 @@ public final class DecisionVerifier {
 
     private static List<String> listPreemptedIds(EntryContent.Answer answer) {
         return answer.preempted().stream().map(Permit::id).toList();
+    }
+
+    private static List<String> describePreemptions(EntryContent.Answer answer) {
+        return answer.preempted().stream()
+                .map(permit ->
+                        "%s (%s %s; %s)".formatted(permit.id(), permit.action(), permit.device(), permit.detail()))
+                .toList();
     }
 
     private static boolean isUndecided(EntryContent.Answer answer) {

@@ -48,6 +48,9 @@ public final class ProofSearch implements Prover {
 
     private static final long FIRST_CONFLICT_STEPS = 10_000;
 
+    /** No other check gives the kernel more steps to show that a permit is too far away. */
+    private static final int FULL_REGION_STEPS = 4_096;
+
     /** A support with more keys costs more to watch than it saves. */
     public static final int MAX_SUPPORT_SIZE = 1_024;
 
@@ -107,7 +110,7 @@ public final class ProofSearch implements Prover {
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
             case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED -> proveViolation(claim);
             case PERMIT_PASSES -> needsSupport ? renewProof(claim) : new Solution.Undecided();
-            case LEMMA -> solveOptionally(claim);
+            case LEMMA -> provesPermitsInFull ? solveBriefly(claim.formula(), claim.facts()) : solveOptionally(claim);
             case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
         };
         workspace.setNeedsSupport(false);
@@ -236,6 +239,9 @@ public final class ProofSearch implements Prover {
     /** A permit to which no supply can be routed is usually in another silent area than the command. */
     @Override
     public int getRegionStepLimit(Claim conflict, SwitchMovement command) {
+        if (provesPermitsInFull) {
+            return FULL_REGION_STEPS;
+        }
         if (conflict.rule() != ReasonCode.TAGGED
                 || command.isClose()
                 || command.isEarthingSwitch()
@@ -406,7 +412,10 @@ public final class ProofSearch implements Prover {
                 : solution;
     }
 
-    /** Gives every permit a full search for a proof of its own, which another replica may have had in its cache. */
+    /**
+     * Gives every permit a full search for a proof of its own, and every lemma and region a longer one. Another replica may have had that proof in
+     * its cache, or more of its optional steps left. Without it, a violating world that the table of conflicts does not count would be a conflict.
+     */
     public void enableFullPermitProofs() {
         provesPermitsInFull = true;
     }
