@@ -7,6 +7,7 @@ import io.interlock.cli.probe.ProfileProbe;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.Action;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.gateway.driver.StationProfile.EventQueue;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.rtu.OutstationBehavior;
@@ -80,6 +81,22 @@ class Dnp3SimulationTest extends AbstractOwnerTest {
         }
 
         assertThat(describeMovements("A.SPARE")).containsExactly("CLOSE PERMIT EVENT", "OPEN PERMIT EVENT");
+    }
+
+    /** The RTU then rejects the operate, and DNP3 has no termination that would show the select's effect. */
+    @Test
+    void commandedOpeningIsNoTripIfTheSelectOperates() {
+        startDnp3Cluster(OutstationBehavior.OPERATE_ON_SELECT);
+
+        for (Action action : List.of(Action.CLOSE, Action.OPEN)) {
+            assertThat(submitCommand("A.SPARE", action, true).outcome()).isEqualTo(Outcome.DISPATCHED);
+            cluster.runForMs(30_000);
+        }
+
+        assertThat(describeMovements("A.SPARE")).hasSize(2);
+        KnownBugs.expectFailure(
+                "false-trip-on-select",
+                () -> assertThat(describeMovements("A.SPARE").getLast()).isEqualTo("OPEN PERMIT EVENT"));
     }
 
     @ParameterizedTest
