@@ -29,6 +29,22 @@ Not read: the move of classes in eea27fde; the import in 6198897a; DNP3; the SCA
 and changes of plans, the CLI, the views and the benchmarks. Two changes weakened a check; see the findings. The tests of a gateway's failure now allow a pause of 3 s,
 and the fault check allows for the quarantine of an RTU with a cache. The reading of 851417b8 missed that permits of one network version had no fixed order, which a fault run then showed.
 
+### Read during the independent check
+
+The model that ran [the independent check](independent-check.md) also read these. It found no wrong permit or reading.
+
+| Area | Commits | Finding |
+| --- | --- | --- |
+| The gateway's write-ahead log, acknowledgements and uploads | ffc960ef | None |
+| The gateway's command deadline | ffc960ef | A pause between the deadline's check and the frame gave a late execute a current time tag. Fixed in 220afa81, without a test |
+| The IEC 104 proxy's routing of interrogations, and its corrections from polls | ffc960ef | None |
+| The replaced cases of `MovementCauseSimulationTest`, `ProxyTransparencyTest` and `FailoverTest` | 568aac68, 50b99999, bad730eb | As strict. Most cases of `ProxyTransparencyTest` now run with `maxCacheAgeMs` 0 |
+| Announced contradictions, and the event backlog | 77459250, e8e95321 | At a station that is never quiet, one step of either clock can look like a lasting backlog, which refuses older permits needlessly. Not reproduced |
+| The handover that keeps permits; an opening proven by its travel | 220afa81, 5e428cf7 | None. A cyclic value that changes and changes back at a listening standby marks no point |
+| The DNP3 driver, master, link layer and input codec | 4389b598 | A listening standby clears the restart indication, which can hide it from the owner if the RTU has one for all masters. A bad CRC closes the connection, and so costs a quarantine. Groups 70, 88, 101 and 102 have no size. None was reproduced |
+| The DNP3 proxy's router and selections | 8de40604 | None. Its event buffer and relayed responses were not read |
+| Changes of the fault check and the random simulations | 007b6009, a78cd68b | No check became weaker than the manual |
+
 ## Run
 
 | Check | Commit | Result |
