@@ -46,3 +46,7 @@ already occupy for a third or more. A replay of 6,300 of that run's decisions on
 
 **Open.** The check has not passed. On those cores the state thread was runnable for over 90% of the time even at level 5, so only an idle machine can show whether the worker's check is enough.
 `OldFormatChecksTest` covers that check.
+
+**A handover to a replica that was still catching up.** In the last run, while the host withheld most of the cores, the leader handed over to a replica that had restarted 25 s before. Its state thread then applied
+its backlog for 17 s, and the watchdog stopped the process. A follower now gets no handover while over 1 MiB of committed entries wait for its state thread (`SlowLeaderTest.handsOverToNoFollowerThatHasMuchToApply`).
+Up to 8 MiB more can wait behind that thread, and such a replica can still win an election.

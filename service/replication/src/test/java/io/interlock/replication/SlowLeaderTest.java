@@ -135,4 +135,18 @@ class SlowLeaderTest {
             cluster.runForMs(2);
         }
     }
+
+    @Test
+    void handsOverToNoFollowerThatHasMuchToApply() {
+        SimulatedLogCluster lagging = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember leader = lagging.getLeader();
+        SimulatedLogMember follower = lagging.listFollowers().getFirst();
+        lagging.runForMs(100);
+        follower.blockedTasks = new ArrayList<>();
+        leader.appendEntry(2_000_000);
+        lagging.runForMs(300);
+
+        assertThat(lagging.awaitFailure(leader.log.transferLeadershipTo(follower.id)))
+                .hasMessageContaining("not a ready voter");
+    }
 }

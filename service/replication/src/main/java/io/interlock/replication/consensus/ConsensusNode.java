@@ -67,6 +67,9 @@ final class ConsensusNode implements PeerListener {
     /** A follower accepts no entries while more than this waits for its disk and its application. */
     private static final long MAX_BACKLOG_BYTES = 128 << 20;
 
+    /** A leader must first apply its whole log, so a follower that is further behind than this gets no handover. */
+    private static final long MAX_SUCCESSOR_BACKLOG_BYTES = 1 << 20;
+
     private final EventLoop loop;
     private final FailureHandler failures;
     private final long bootNonce;
@@ -458,7 +461,9 @@ final class ConsensusNode implements PeerListener {
                 raft.isLeader(),
                 leadership == null ? raft.getLeader() != null : leadership.hearsQuorum(),
                 quorums.isSelfSuspect(),
-                status.isReady() && !application.isStalled(),
+                status.isReady()
+                        && !application.isStalled()
+                        && application.getBacklogBytes() <= MAX_SUCCESSOR_BACKLOG_BYTES,
                 raft.getCommitIndex(),
                 new LogSummary(
                         raft.getLog().getTermAt(raft.getCommitIndex()),
