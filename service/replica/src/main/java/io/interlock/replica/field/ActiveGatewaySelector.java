@@ -37,6 +37,9 @@ final class ActiveGatewaySelector {
     /** A restarting outstation closes the standby connection too within this time. */
     private static final long SURVIVAL_PERIOD_NS = MILLISECONDS.toNanos(500);
 
+    /** Exceeds the time in which an outstation closes a connection that it refuses. */
+    private static final long MIN_CONNECTION_LIFETIME_NS = MILLISECONDS.toNanos(200);
+
     private static final long EVICTION_WINDOW_NS = SECONDS.toNanos(60);
 
     /** The pause after the first eviction that raises the alarm. It doubles with each further one. */
@@ -174,7 +177,10 @@ final class ActiveGatewaySelector {
                 && findActiveMember() == null
                 && pendingStart == null) {
             Member standby = socketEvictions.isSuspected() ? null : findStandbyMember();
-            suspectedEviction = standby == null ? null : new Timestamp(standby.gateway, nowNs);
+            // A standby that has only just connected has survived nothing, and may be the cause.
+            suspectedEviction = standby == null || nowNs - standby.startNs < SURVIVAL_PERIOD_NS
+                    ? null
+                    : new Timestamp(standby.gateway, nowNs);
             if (areOthersSuspended(member)) {
                 countEviction(nowNs);
                 socketEvictions.revokeConfirmation();
@@ -186,9 +192,7 @@ final class ActiveGatewaySelector {
         if (previous == null && member.isSuspensionReported) {
             socketEvictions.adoptConfirmation();
         } else if (previous != null
-                && (member.phase.isConnected() ? !previous.phase.isConnected() : previous.phase.isStarted())) {
-            // The loss of a connection that never started is no evidence: a restarting outstation may accept and close
-            // each one.
+                && (member.phase.isConnected() ? !previous.phase.isConnected() : wasEstablished(previous, nowNs))) {
             boolean wasSuspected = socketEvictions.isSuspected();
             socketEvictions.recordTransition(member.gateway, member.phase.isConnected(), nowNs);
             if (!wasSuspected && socketEvictions.isSuspected()) {
@@ -196,6 +200,12 @@ final class ActiveGatewaySelector {
                 lastEvictionNs = null;
             }
         }
+    }
+
+    /** The immediate loss of a connection that never started is no evidence: a restarting outstation may accept and close each one. */
+    private static boolean wasEstablished(Member member, long nowNs) {
+        return member.phase.isStarted()
+                || (member.phase.isConnected() && nowNs - member.startNs >= MIN_CONNECTION_LIFETIME_NS);
     }
 
     /** Returns true if there is another gateway, and none can have evicted {@code evicted}. */
