@@ -343,6 +343,29 @@ class Dnp3DriverTest extends AbstractDialedStationTest {
     }
 
     @Test
+    void noiseCausesNoGapAndLosesNoEvent() {
+        linkStation(Map.of());
+        Random random = new Random(41);
+        for (int index = 0; index < 20; index++) {
+            station.moveSwitch(index % 2 == 0);
+            station.corruptedByteIndex = random.nextInt(20);
+            runForMs(6_000);
+            assertStaysFresh("A", 200);
+        }
+        assertThat(leader.listEventPositions()).hasSize(20);
+        assertThat(station.connectionCount).isEqualTo(1);
+        assertThat(leader.listRecords(StreamRecord.Gap.class)).isEmpty();
+    }
+
+    @Test
+    void namesAPeerThatSendsNoDnp3() {
+        linkStation(Map.of());
+        station.sendBytes(new byte[4_000]);
+        runForMs(50);
+        assertProblem("expected 0x0564");
+    }
+
+    @Test
     void recoversFromEachMutatedFrame() {
         linkStation(Map.of());
         Random random = new Random(40);
@@ -357,7 +380,7 @@ class Dnp3DriverTest extends AbstractDialedStationTest {
                                     1,
                                     FakeDnp3Outstation.ADDRESS,
                                     Arrays.copyOf(bytes, Math.min(bytes.length, 250)))));
-            runForMs(3_000);
+            runForMs(6_000);
             assertStaysFresh("A", 200);
         }
         assertThat(leader.getValues("A.Q0")).containsOnly(PointValue.OPEN);

@@ -67,6 +67,9 @@ A,A.VT,analog,10,0,1,,,,
     int maxOutstandingCount;
     long lagMs;
 
+    /** The byte of the next frame that noise inverts, or null. */
+    Integer corruptedByteIndex;
+
     private final SimulatedProcess process;
     private final Map<Integer, FragmentChannel> channelsByAddress = new HashMap<>();
     private Connection connection;
@@ -136,6 +139,10 @@ A,A.VT,analog,10,0,1,,,,
 
     void sendBytes(byte[] bytes) {
         Connection target = connection;
+        if (corruptedByteIndex != null) {
+            bytes[corruptedByteIndex] = (byte) ~bytes[corruptedByteIndex];
+            corruptedByteIndex = null;
+        }
         captureLines.add("I 0000 " + HexFormat.ofDelimiter(" ").formatHex(bytes));
         maxOutstandingCount = Math.max(maxOutstandingCount, ++outstandingCount);
         process.schedule(MILLISECONDS.toNanos(lagMs), () -> {

@@ -56,21 +56,48 @@ public final class DataLinkCodec {
      * @throws InvalidInputException for a wrong header or CRC, after which the caller must close the connection
      */
     public void decodeBytes(byte[] bytes, Consumer<DataLinkFrame> frameConsumer) {
+        decodeBytes(bytes, frameConsumer, error -> {
+            throw error;
+        });
+    }
+
+    /** Passes each wrong header or CRC to {@code errorConsumer} instead, and continues with the next valid header. */
+    public void decodeBytes(
+            byte[] bytes, Consumer<DataLinkFrame> frameConsumer, Consumer<InvalidInputException> errorConsumer) {
         int offset = 0;
         while (offset < bytes.length) {
             int copiedBytes = Math.min(pending.remaining(), bytes.length - offset);
             pending.put(bytes, offset, copiedBytes);
             offset += copiedBytes;
-            if (pending.position() == HEADER_BYTES + CRC_BYTES) {
-                checkHeader();
-                pending.limit(computeFrameBytes(readUserDataBytes()));
+            DataLinkFrame frame = null;
+            try {
+                if (pending.position() == HEADER_BYTES + CRC_BYTES) {
+                    checkHeader();
+                    pending.limit(computeFrameBytes(readUserDataBytes()));
+                }
+                if (!pending.hasRemaining()) {
+                    frame = readFrame();
+                    pending.clear().limit(HEADER_BYTES + CRC_BYTES);
+                }
+            } catch (InvalidInputException exception) {
+                discardInvalidBytes();
+                errorConsumer.accept(exception);
             }
-            if (!pending.hasRemaining()) {
-                DataLinkFrame frame = readFrame();
-                pending.clear().limit(HEADER_BYTES + CRC_BYTES);
+            if (frame != null) {
                 frameConsumer.accept(frame);
             }
         }
+    }
+
+    /** Discards a frame with a valid header, and otherwise the bytes before the next possible start. */
+    private void discardInvalidBytes() {
+        int headerEnd = HEADER_BYTES + CRC_BYTES;
+        int start = pending.limit() == headerEnd ? 1 : headerEnd;
+        while (start < headerEnd && pendingBytes[start] != (byte) START_BYTES) {
+            start++;
+        }
+        System.arraycopy(pendingBytes, start, pendingBytes, 0, headerEnd - start);
+        pending.limit(headerEnd).position(headerEnd - start);
     }
 
     private void checkHeader() {

@@ -279,7 +279,8 @@ final class Dnp3Association {
 
     /** A poll follows each write, so that an outstation that rejects it is still read. */
     private boolean trySendWrite(long nowNs) {
-        if (!mayWrite) {
+        // A standby that cleared the restart could hide it from the owner.
+        if (!mayWrite || connection.isListening()) {
             return false;
         }
         if ((indications & InternalIndication.DEVICE_RESTART.getMask()) != 0) {
@@ -288,7 +289,7 @@ final class Dnp3Association {
             return sendRequest(RequestKind.WRITE, MasterRequest.CLEAR_RESTART, null, nowNs);
         }
         boolean needsTime = (indications & InternalIndication.NEED_TIME.getMask()) != 0;
-        if (needsTime && settings.setsClock() && !connection.isListening() && nowNs - nextTimeWriteNs >= 0) {
+        if (needsTime && settings.setsClock() && nowNs - nextTimeWriteNs >= 0) {
             nextTimeWriteNs = nowNs + TIME_WRITE_INTERVAL_NS;
             return sendRequest(
                     RequestKind.WRITE,

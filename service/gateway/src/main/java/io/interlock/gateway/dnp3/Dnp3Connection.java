@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Dnp3Connection extends OutstationSession implements Dnp3Channel {
     private static final long KEEPALIVE_INTERVAL_NS = SECONDS.toNanos(20);
 
+    /** Exceeds the errors of one frame with a wrong header. */
+    private static final int MAX_LINK_ERRORS = 300;
+
     private final Dnp3SessionFactory factory;
     private final Dnp3Outstation outstation;
     private final long timeoutNs;
@@ -52,6 +55,9 @@ final class Dnp3Connection extends OutstationSession implements Dnp3Channel {
 
     /** The addresses of the latest frame that no association has accepted. */
     private @Nullable String foreignAddresses;
+
+    /** Since the latest valid frame. */
+    private int linkErrorCount;
 
     private record LinkTest(long sendTimeNs, LongConsumer roundTripListener) {}
 
@@ -92,7 +98,7 @@ final class Dnp3Connection extends OutstationSession implements Dnp3Channel {
     @Override
     protected void handleFrame(byte[] payload, long nowNs) {
         isReceiving = true;
-        codec.decodeBytes(payload, frame -> runIfOpen(() -> receiveFrame(frame, nowNs)));
+        codec.decodeBytes(payload, frame -> runIfOpen(() -> receiveFrame(frame, nowNs)), this::recordLinkError);
         isReceiving = false;
         runIfOpen(this::sendDueRequests);
     }
@@ -265,12 +271,21 @@ final class Dnp3Connection extends OutstationSession implements Dnp3Channel {
             return;
         }
         lastFrameNs = nowNs;
+        linkErrorCount = 0;
         LinkTest test = linkTest;
         if (test != null && frame.isLinkStatus()) {
             linkTest = null;
             test.roundTripListener().accept(nowNs - test.sendTimeNs());
         }
         association.receiveFrame(frame, nowNs);
+    }
+
+    /** Noise on a serial line costs one response, which stays unconfirmed. Closing the connection would cost a quarantine. */
+    private void recordLinkError(InvalidInputException error) {
+        context.metrics().stationErrors().increment();
+        if (++linkErrorCount > MAX_LINK_ERRORS) {
+            throw error;
+        }
     }
 
     private void checkLink(long nowNs) {

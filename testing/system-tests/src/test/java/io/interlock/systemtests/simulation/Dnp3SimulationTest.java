@@ -1,6 +1,7 @@
 package io.interlock.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.interlock.cli.probe.ProbeReport;
 import io.interlock.cli.probe.ProfileProbe;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Station A is the simulator's DNP3 RTU. */
 class Dnp3SimulationTest extends AbstractOwnerTest {
@@ -135,6 +137,15 @@ class Dnp3SimulationTest extends AbstractOwnerTest {
                 .returns(queue, ProbeReport::eventQueue)
                 .returns(maxCacheAgeMs, ProbeReport::maxCacheAgeMs)
                 .returns(null, ProbeReport::mirrorsOriginator);
+    }
+
+    /** In these runs, the evictions between the two gateways raised FOREIGN_MASTER, or were never recognized. */
+    @ParameterizedTest
+    @ValueSource(longs = {44, 76, 150})
+    void gatewaysAtASingleSocketAreNoForeignMaster(long seed) {
+        Iec104Field mixed = Iec104Field.createMixedDnp3(seed, directory);
+        assertThat(mixed.behaviorsByStation().get("A")).contains(OutstationBehavior.SINGLE_SOCKET);
+        assertThatNoException().isThrownBy(() -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, mixed));
     }
 
     private void startDnp3Cluster(OutstationBehavior behavior) {
