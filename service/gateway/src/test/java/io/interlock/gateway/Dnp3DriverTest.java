@@ -359,9 +359,12 @@ class Dnp3DriverTest extends AbstractDialedStationTest {
 
     @Test
     void namesAPeerThatSendsNoDnp3() {
-        linkStation(Map.of());
-        station.sendBytes(new byte[4_000]);
-        runForMs(50);
+        station.isIgnored = request -> {
+            station.sendBytes(new byte[4_000]);
+            return true;
+        };
+        dialStation(Map.of());
+        runForMs(3_000);
         assertProblem("expected 0x0564");
     }
 
