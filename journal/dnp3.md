@@ -55,7 +55,8 @@ Both had `exclusive` and no cache. One run, on shared cores; times are those for
 | The owner is killed | 0.3 s | Under 0.05 s |
 | Three trips with a reclose after 20 ms, two of them during those faults | Each recorded once | Each recorded once |
 
-The difference in the first row was not traced. The probe and TLS ran only against the simulator.
+The difference in the first row was not traced. TLS ran only against the simulator.
+A second run, at eb6aaefe, followed the steps of docs/dnp3.md with the default profile up to a completed command. `stations probe` then found `exclusive` and no cache for both outstations.
 
 ## All 420 stations
 
@@ -75,7 +76,7 @@ One run at 009f8b6a on 12 shared cores: 60 stations, a third on each protocol wi
 
 | Row | Violations | Cause |
 | --- | --- | --- |
-| `COMMAND_RECORDS` | 3 of 93 | DNP3 stations that operate on the select. Without a termination, that is the case which the check exempts for IEC 104, and now for DNP3 |
+| `COMMAND_RECORDS` | 3 of 93 | DNP3 stations that operate on the select. Without a termination, that is the case which the check exempts for IEC 104, and now for DNP3. The same record then has 0 of 90 |
 | `RECOVERY` | 2 of 22 | The late stations were IEC 104 ones with a slow link or a cache. Not traced |
 
 ## Checks
