@@ -66,6 +66,21 @@ in later checks would end that wait, but needs another field in each entry. We a
 
 The host withheld 104 CPU seconds of the first row, so it overstates the gain. The slow answers of a restoration lie in its first 3 s, when the last of its 840 stations fall silent.
 
+bd3597fb has all changes, and still the searches of ffc960ef. Each of these rows also ran once, for 10 to 15 s; the large ones after a warm-up of 20 or 21 s.
+
+| Case | Commit | Operators: p50; p99; maximum, with none failed | Bursts: p50; maximum | Failed, of all | CPU s of all replicas |
+| --- | --- | --- | --- | --- | --- |
+| Standard shedding | 4389b598 | 3.5; 15; 28 | 5.0; 54 | 0 | 76 |
+| | bd3597fb | 3.0; 13; 21 | 4.1; 32 | 0 | 70 |
+| Standard mixed | 4389b598 | 4.4; 18; 33 | 7.2; 62 | 0 | 103 |
+| | bd3597fb | 4.4; 24; 33 | 8.5; **112** | 0 | 115, with two elections |
+| Large silence | 4389b598 | 5.4; 118; 260 | | | 169 |
+| | bd3597fb | 5.3; 207; **515** | | | 172 |
+| Large mixed | 4389b598 | 9.4; 82; 291 | 95; failed | 1,071 of 6,000 | 175 |
+| | bd3597fb | 7.4; 85; 429 | 220; failed | **934** of 6,000 | 148 |
+
+**Only load shedding clearly gained.** The CPU time ranged from 21% less to 12% more, and two runs of one case differ as much, because a few long checks dominate it. The host withheld 38 CPU seconds of the last row.
+
 ## False mismatches
 
 The first mixed run had two verification mismatches, whose log lines were not kept. We interrupted 6,000 recorded checks at random steps, and verified their answers: 16 differed. In each, the timeout had ended the proof
