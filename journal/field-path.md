@@ -215,6 +215,18 @@ The earlier run's options are not recorded, so this is no exact repetition. The 
 
 With 420 IEC 104 stations and 150,000 updates a second, each of two gateways used 0.35 cores, or 0.85 for 1,000 stations. That is one sample on overloaded cores, with 407 stations fresh.
 
+One run of `bench --iec104-stations all --stations 1400 --update-rate 500000` on 12 shared cores (220afa81, with a flight recording) kept every station fresh. The gateways used 1.90 and 1.50 cores,
+or at most 1.36 each for 1,000 stations. Answers had a p99 of 31 ms and a maximum of 72 ms. It was not run with 4,200 stations.
+
+The 24 scripts that reproduce earlier field bugs ran once on real processes (a78cd68b). They assume the default profile of 4.0.0, with two started connections. Nineteen held unchanged.
+
+| Script | Result |
+| --- | --- |
+| field-10, new-6 | Their set-up fails on one started connection and the quarantine. With `perConnection` and no cache, both hold. |
+| field-13 | Fails, as its known issue states. |
+| field-14 | Fails, but by reading its RTU queues the events for a connection that is never started, so that no gateway can receive them. |
+| field-15 | Its set-up fails on the quarantine. With `perConnection` it **fails**, which it did not on 4.0.0: untagged events in the successor's initial backlog repeat a commanded opening, and count as a trip by rule R5. |
+
 A 4.0.0 gateway's 100 buffered SCADA events were delivered in order after its upgrade. `scripts/upgrade-check gateway-first` passed its audits and restores, but failed on requests answered with 429, on shared cores. The other order was not run.
 
 Notes in [bugs](bugs) from before the switch start with the present status and tests.

@@ -1,5 +1,7 @@
 # Repeated events were journaled as a trip
 
+**Since 5.0.0,** only time tags identify a repeated event. An untagged one in an initial backlog is `POSSIBLE` and counts as a trip, so the case below shows again at an RTU without tags.
+
 Found by the model-run test of the field. After a rolling restart of the gateways, a commanded opening was recorded again without a command.
 
 **Cause.** The initial backlog counted as ended after a fixed 2 s.
