@@ -29,6 +29,8 @@ final class SchemaGenerator {
             Long.class,
             "integer",
             double.class,
+            "number",
+            Double.class,
             "number");
 
     private final ObjectNode components = Json.getMapper().createObjectNode();
