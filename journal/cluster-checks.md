@@ -34,6 +34,45 @@ Only the last four change the kernel.
 | The permit index files a permit again only if a support has the changed key, not just its block, and keeps its blocks if the supports are the same | Three contexts: 13.8% of the time to 8.9% |
 | A side is searched from the permit first, and the regions of `UNSYNCHRONIZED_PARALLEL`, which were the whole grid in 188 of 193 long searches, follow the proof | The 5,000 requests around the real mass silence: mean 4,166 to 3,444, measured with the longer searches that we removed |
 
+## Result
+
+Mean and maximum steps. The generated traces have wind farms and auto-reclose, 4,200 stations and seed 11. Seed 4417 ran only with the result, and we did not tune to it.
+
+| Trace | Before (ffc960ef) | After (a76863f0) | Seed 4417 |
+| --- | --- | --- | --- |
+| Real history | 2,562; 1,231,000 | 2,066; 340,000 | |
+| Restoration | 898; 25,000 | 893; 25,000 | 856; 12,000 |
+| Blackout | 23,503; 827,000 | 6,649; 269,000 | 6,442; 67,000 |
+| Reclosing | 3,899; 60,000 | 2,235; 52,000 | |
+| Auto-reclose | 3,976; 82,000 | 3,540; 78,000 | |
+| Mass silence | 1,895; 130,000 | 1,650; 58,000 | 1,719; 67,000 |
+| Half silent | 1,070; 40,000 | 1,081; 40,000 | |
+| Hot stations | 5,444; 3,093,000 | 1,209; 221,000 | 711; 51,000 |
+
+No request is undecided. Of 92,946 verdicts, 7 undecided refusals became permits, one opening preempts fewer permits, and three refusals have other reason codes. Seven maxima of the work gate rose by at most 6%, and
+the mean of `tenfold-blackout` by 2%.
+
+## Roofline, and what stands in the way
+
+A step takes 0.3 to 0.5 us on an idle core, so 25 ms are 50,000 to 80,000 steps. A check's local work is about 400 steps, as in the `routine` trace. **The limits of 25 ms and of 0.2 ms are still missed.**
+
+1. **The restoration's mean is unchanged,** at twice the local work. Its profile is flat, with 64 kB of allocation a request, and no method above 4%. The command's own rules take 30%, and a worker checks them twice.
+2. **One search of the largest silent area costs 4,500 to 8,000 steps,** and a step there about five times one on single nodes. A conflict in it needs two to five regions, and two cuts for each permit. One vertex for each cluster of silent stations would
+   remove that, but needs about 80 trusted lines by our estimate, and upkeep in every context.
+3. **"No bypass" cannot bound a route,** because it is stated in a smaller view. The search then splits on single switches: 115,000 to 213,000 steps for 15 conflicts of the real history.
+4. **Listing the loads or sections of a large island** takes up to 357,000 steps.
+5. **`StormBenchmark --trips BLACKOUT --permits 1000 --silent-percent 20`** leaves 9 of 3,433 unproven and voids 53 permits without a proof (before: 7 of 3,463, and 87). An opening there has up to 80 dispatched closes in its
+   region. Each takes 7,000 to 36,000 steps under `DISCONNECTOR_IN_TRAVEL`, with cuts for each of 20 traveling disconnectors, and together they exhaust the limit. Many proofs only show that the command's own sides have no voltage on the
+   permit's retained readings. One such lemma for each permit would replace them.
+
+## A follower that expects a further preemption
+
+Two of three large restorations on separate machines, with early forms of these changes, had an opening for which followers expected one more preempted permit than the leader had logged. Their data was not kept.
+**We could not reproduce it:** 5,237 openings of two traces, verified on caches that had seen no other command, had no mismatch. That replay has no pending commands and one context.
+
+By reading, it can happen without any unsound skip. A violating world is a conflict unless a lemma or a short region shows that the table does not count it, and their optional steps depend on the caches. The second check of a verification now
+has 20,000 and 4,096 steps for those. One such cause remains: the support of a close's own `UNPROVEN_ISLAND` proves a narrower formula than a follower must prove without it. A mismatch now names the device and hazard of each expected preemption.
+
 ## What failed
 
 | Attempt | Result |
