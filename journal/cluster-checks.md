@@ -68,7 +68,8 @@ A step takes 0.3 to 0.5 us on an idle core, so 25 ms are 50,000 to 80,000 steps.
 ## A follower that expects a further preemption
 
 Two of three large restorations on separate machines, with early forms of these changes, had an opening for which followers expected one more preempted permit than the leader had logged. Their data was not kept.
-**We could not reproduce it:** 5,237 openings of two traces, verified on caches that had seen no other command, had no mismatch. That replay has no pending commands and one context.
+**We could not reproduce it:** 5,237 openings of two traces, verified on caches that had seen no other command, had no mismatch. Nor had 12,003 with pending commands and three contexts on the leader, even without the
+change below. So no replay confirms that explanation. A replay lacks the follower's moves to earlier versions, timeouts, and reports that discard a retained reading.
 
 By reading, it can happen without any unsound skip. A violating world is a conflict unless a lemma or a short region shows that the table does not count it, and their optional steps depend on the caches. The second check of a verification now
 has 20,000 and 4,096 steps for those. One such cause remains: the support of a close's own `UNPROVEN_ISLAND` proves a narrower formula than a follower must prove without it. A mismatch now names the device and hazard of each expected preemption.
