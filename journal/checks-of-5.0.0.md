@@ -43,7 +43,8 @@ The model that ran [the independent check](independent-check.md) also read these
 | The handover that keeps permits; an opening proven by its travel | 220afa81, 5e428cf7 | None. A cyclic value that changes and changes back at a listening standby marks no point |
 | The DNP3 driver, master, link layer and input codec | 4389b598 | A listening standby clears the restart indication, which can hide it from the owner if the RTU has one for all masters. A bad CRC closes the connection, and so costs a quarantine. Groups 70, 88, 101 and 102 have no size. None was reproduced |
 | The DNP3 proxy's router and selections | 8de40604 | None. Its event buffer and relayed responses were not read |
-| Changes of the fault check and the random simulations | 007b6009, a78cd68b | No check became weaker than the manual |
+| Changes of the fault check and the random simulations | 007b6009, a78cd68b, bb2bbdee | bb2bbdee exempts DNP3 RTUs that operate on the select from `COMMAND_RECORDS`; that is now a known issue with a test |
+| The shorter wait for a link test | 0aec6740 | The 30 ms omit the standby's round trip to the RTU, so on a link slower than about 10 ms the first opening is refused, and must be repeated. Not reproduced |
 
 ## Run
 

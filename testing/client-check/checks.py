@@ -193,11 +193,12 @@ def check_models(history: History) -> Iterator[Case]:
 
 
 def check_membership(history: History) -> Iterator[Case]:
-    """A term has one leader, which has at least three voters, and no replica reports a verification mismatch."""
+    """A term has one leader, whose voters are a majority of the replicas, and no replica reports a verification mismatch."""
+    replica_count = len({status["replica"] for status in history.records["status"]})
     leaders: dict[int, str] = {}
     for status in history.list_successes("status"):
         reply = status["reply"]
-        is_valid = reply["role"] != "LEADER" or (leaders.setdefault(reply["term"], status["replica"]) == status["replica"] and len(reply["voters"]) >= 3)
+        is_valid = reply["role"] != "LEADER" or (leaders.setdefault(reply["term"], status["replica"]) == status["replica"] and 2 * len(reply["voters"]) > replica_count)
         yield Case(is_valid and reply["verificationMismatchCount"] == 0, status)
 
 
