@@ -43,3 +43,14 @@ confirmed frames without a reset after a reconnection. The gateway answers those
 
 - `Dnp3ProxyEventTest` runs one script directly against the RTU and through the proxy, and compares every object and indication. Only the boundaries of fragments and the class bits differ.
 - `Dnp3ProxyFuzzTest` sends mutated requests through the proxy to the simulated RTU, which also executes broadcasts. Every control that arrives must have a dispatch.
+  CI sends 3,000, and one run of 40,000 with another seed passed. It fails if a request with one pass-through object is relayed whole. The random fault test fails if events are not recorded.
+
+Three fault checks had a third or more of the stations on each dialed protocol, and most of those behind proxies. All ran on a shared, busy machine, and none passed as a whole.
+
+| Run | Result |
+| --- | --- |
+| 30 stations, 12 faults, 12 cores | 36 violations of `LOGGED_TIMELY_EXECUTION`. Those examined were the harness's: its SCADA dated a command before its own queue, and took `NO_SELECT` from an RTU that operates on the select for a refusal. Such an RTU's openings are recorded as trips with a command in doubt, because DNP3 has no termination; `COMMAND_RECORDS` now exempts them, as it does for IEC 104. One such record at an IEC 104 station was not traced. `ANSWER_TIME` failed too. |
+| 30 stations, 12 cores, with those changes | The 13th fault, a replica's replacement, timed out, and the run was killed. Its record has 6,566 timely executions without a violation. Six dispatches lack their execute, because they fall into the last 2.5 s, which the record lacks. `ANSWER_TIME` failed, and `RECOVERY` twice, with 5.1 and 5.5 s. |
+| 9 stations, 10 faults of gateways, leaders and quorums, 2 cores | No safety promise failed, in 1,113 cases of `SCADA_COMMANDS` and 1,580 movements. `ANSWER_TIME` and `RECOVERY` failed. |
+
+`bench --dnp3-stations 6 --iec104-stations 2 --scada-proxy` had no failed request in 20 s on two cores. The proxy's latency, and 420 proxied DNP3 stations, were not measured.
