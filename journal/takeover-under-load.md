@@ -44,6 +44,35 @@ With three replicas, it is needed for the next election. In one trial 74% of the
 | It then won, with a state that lagged and cold code | 1.4 s until it led, and 9 s of shedding | A winner that has just started hands over to a voter that has run longer |
 | Its synthetic warm-up ran beside the real load | 41 s on a third of a core | Verified decisions count toward its end: 8 s in the next run |
 
+## At 420 stations
+
+An idle AMD EPYC virtual machine with 32 cores, four for each replica. Cells are the slowest request of each trial's takeover.
+
+    scripts/hard-traffic standard pauses+slowdowns+restarts --trials 2 --replica-cores 4 --warm-up 15 --seed 5301 \
+        --pause-leader-after 1,7,30 --slow-leader-after 13,36 --restart-leader-after 21,44
+
+The first two columns alternated three times, with three seeds. The last has two runs of one seed. A search of over 100 hid the trials marked with a dash.
+
+| One site | 3397c5e1 | The restarted follower's changes (05807de1) | Also no full collections, and a slow period as one gap (3a20e5b0, 193075de) |
+| --- | --- | --- | --- |
+| Paused | 19 to 38 | 20 to 45 | 16 to 37 |
+| Killed | 21 to 60 | 26 to 49 | 22 to 39 |
+| Paused 6 s after a follower's restart | 108, 84, 113 | 90, -, 98 | 53, 39 |
+| Slow, 12 s after it | 58, 101, 98 | 30, -, 30 | 42, 37 |
+| The only follower's full collection, during that pause | 126, 101, 98 | 107, 93, 103 | none |
+
+The first slow leader of a run cost 19 to 33, and in the last column 77 and 90. The 90 was a search; the 77 came 4.8 s after the takeover, and has no trace. Searches alone took up to 335.
+These are fewer than ten trials of each kind, and one exceeded 50.
+
+Five replicas at three sites ran twice without loss and twice with 1%, on the last two commits. No request failed, and each run had 10 or 11 elections, for six faults and ten stalls of 100.
+
+| Three sites | Paused, also the successor 1 s later, or 5 s after a restart | Site cut off, and back | Slow | Stalls | Killed, and back |
+| --- | --- | --- | --- | --- | --- |
+| No loss | 86 to 110 | 96, 119 | 106, 116 | 115, 122 | 111, 97 |
+| 1% loss | 111 to 138 | 127, **156** | 129, 128 | 119, 119 | 80, 68 |
+
+With loss, the followers suspected the leader up to 30 later.
+
 ## On separate hosts
 
 Each row is one run. The hypervisor withheld 2 to 18% of the replicas' hosts on average, and up to 40% for seconds, so the rows show no change's own gain. The later ones have 150,000 updates a second,
@@ -66,6 +95,7 @@ Two further runs failed 25 and 14% of their requests, and say nothing about take
 
 - The shorter timeout flapped on these hosts. The idle priority gave the workers more of the cores, but no visibly shorter backlog, and a preempted compiler can hold a lock of the JVM.
 - Smaller batches should let requests pass the telemetry, but the run did not show it.
+- A warm-up with two gateways and plain watermarks (193075de, reverted) should have spared the telemetry filter its deoptimizations. Three alternating runs at 420 stations had 15, 27 and 25 of them without it, and 26, 18 and 19 with it.
 - At first any follower seconded a suspicion, and a period of slowness taught no timeout at all. In the third row, one follower on a busy host then suspected the leader many times a second, and the other
   agreed. Now only a follower without a timeout of its own seconds, and a period of slowness counts as one gap.
 - The handover of a starved leader was our first suspect for elections without a fault. It fired once in these seven runs, on a host that lost 45% of its time. `interlock_elections_total` now names each cause.
@@ -76,7 +106,7 @@ Two further runs failed 25 and 14% of their requests, and say nothing about take
 The limit is about 30: a suspicion timeout of 24 above the collector's pauses, two round trips and a sync. The best trial took 125, and the target of 100 is missed.
 
 1. **A first-time leader's state thread.** For half a second it ran or waited for a core 80 to 100% of the time, while the workers used one or two cores of six. Followers could run the telemetry filter on the
-   reports that they apply, and the warm-up could use the real model's telemetry. Neither was built.
+   reports that they apply. That was not built.
 2. **The backlog drains at the capacity less the load.** 100 ms of backlog in 50 ms needs three times the load's cores, and the checks alone take 1.4 to 2.5 of 8, beside 2 for the compiler.
 3. **Single searches** of 100 to 440.
 4. **A slow leader is replaced after 160 to 290,** because its gaps of 27 are below the timeout, and add up in ticks of 4.

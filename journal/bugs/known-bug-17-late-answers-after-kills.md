@@ -16,6 +16,8 @@
 
 Each fault took one term, and the successor led 10 to 30 ms after the first follower had lost the leader.
 
+Later runs of 5.0.0 with a single killed leader are in [the takeover under load](../takeover-under-load.md#at-420-stations), which also found full collections of up to 170 ms after a restart.
+
 **What remains.** The cause is unknown. Steal time fits these runs and [earlier ones](../answer-time.md#on-32-cores), but is not proven. 214 ms leaves little margin.
 
 ## When both gateways resume

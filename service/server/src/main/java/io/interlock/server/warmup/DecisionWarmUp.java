@@ -89,7 +89,7 @@ final class DecisionWarmUp {
         follower = new InterlockState(models);
         pendingCommands = new PendingCommands(follower::publishVersion);
         decider = new Decider(new StateWriter(leader), WarmUpField.TERM, ArchiveLookup.EMPTY, this::replicateEntry);
-        decider.startTerm(WarmUpField.LOG_TIME_MS, 0, new EntryContent.NewTerm(false, 0));
+        decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         User user = new User(USER, List.of(Role.OPERATOR), true, List.of(), false);
         decider.decideBootstrap(new EntryContent.Bootstrap(
                 WarmUpField.INCARNATION,
@@ -139,7 +139,6 @@ final class DecisionWarmUp {
         if (drawOneIn(COMMANDS_PER_SENSOR_UPDATE)) {
             field.updateSensors();
         }
-        field.probeStations();
         int stationCount = Math.min(model.getStations().size(), MAX_STATION_COUNT + MAX_TRIPPING_STATION_COUNT);
         if (stationCount > MAX_STATION_COUNT) {
             field.cycleBreakers(random.nextInt(MAX_STATION_COUNT, stationCount));

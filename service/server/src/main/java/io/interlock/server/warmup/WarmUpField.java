@@ -21,24 +21,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The stations of a {@link DecisionWarmUp}. They report to a {@link Decider} whose log time stays at {@link #LOG_TIME_MS}, through two gateways. */
+/** The stations of a {@link DecisionWarmUp}. They report to a {@link Decider} whose log time stays at 0. */
 final class WarmUpField {
     static final long TERM = 1;
     static final long INCARNATION = 1;
     private static final long EPOCH = 1;
-
-    /** Watermarks rise from 0 to this time, so every linked station is fresh. */
-    static final long LOG_TIME_MS = 1_500;
-
-    private static final List<String> GATEWAYS = List.of("warm-up-1", "warm-up-2");
-
-    /** The leader logs only some watermarks that advance by this little. */
-    private static final long WATERMARK_STEP_MS = 100;
-
-    private static final int STATIONS_PER_PROBE_BATCH = 20;
+    private static final String GATEWAY = "warm-up";
 
     private final InterlockState state;
     private final GridModel model;
@@ -46,8 +36,6 @@ final class WarmUpField {
     private final PointValue[] values;
     private final long[] sequences;
     private final BitSet linkedStations = new BitSet();
-    private long watermarkMs;
-    private int nextProbedStation;
 
     /** Reports the normal state of all stations. */
     WarmUpField(InterlockState state, Decider decider) {
@@ -117,32 +105,8 @@ final class WarmUpField {
 
     void disconnectStation(int station) {
         linkedStations.clear(station);
-        sendBatch(List.of(), List.of(), List.of(model.getStations().getId(station)), false);
-    }
-
-    /**
-     * Reports only the watermarks of the next stations, and after the last one all links. That is most of a new leader's
-     * telemetry, and followers never run its code.
-     */
-    void probeStations() {
-        if (watermarkMs == LOG_TIME_MS) {
-            return;
-        }
-        int endStation = Math.min(sequences.length, nextProbedStation + STATIONS_PER_PROBE_BATCH);
-        List<StationReport> reports = IntStream.range(nextProbedStation, endStation)
-                .filter(linkedStations::get)
-                .mapToObj(station -> createReport(station, null, List.of(), List.of()))
-                .toList();
-        sendBatch(reports, List.of(), List.of(), false);
-        nextProbedStation = endStation % sequences.length;
-        if (nextProbedStation == 0) {
-            watermarkMs += WATERMARK_STEP_MS;
-            sendBatch(
-                    List.of(),
-                    linkedStations.stream().mapToObj(model.getStations()::getId).toList(),
-                    List.of(),
-                    true);
-        }
+        decider.decideTelemetry(new TelemetryBatch(
+                GATEWAY, List.of(), List.of(), List.of(model.getStations().getId(station)), false));
     }
 
     /** Makes each sensor live if it may reach a source. The cost is linear in the size of the grid. */
@@ -179,28 +143,12 @@ final class WarmUpField {
 
     private void sendReport(
             int station, @Nullable Snapshot snapshot, List<PointChange> changes, List<CommandReport> commands) {
-        StationReport report = createReport(station, snapshot, changes, commands);
-        sendBatch(List.of(report), snapshot == null ? List.of() : List.of(report.station()), List.of(), false);
-    }
-
-    private StationReport createReport(
-            int station, @Nullable Snapshot snapshot, List<PointChange> changes, List<CommandReport> commands) {
+        String id = model.getStations().getId(station);
         long fromSequence = sequences[station];
         sequences[station] += changes.size() + commands.size();
-        return new StationReport(
-                model.getStations().getId(station),
-                EPOCH,
-                fromSequence,
-                sequences[station],
-                snapshot,
-                changes,
-                commands,
-                new Watermark(TERM, watermarkMs, 0));
-    }
-
-    private void sendBatch(
-            List<StationReport> reports, List<String> linksUp, List<String> linksDown, boolean hasAllLinks) {
-        GATEWAYS.forEach(gateway ->
-                decider.decideTelemetry(new TelemetryBatch(gateway, reports, linksUp, linksDown, hasAllLinks)));
+        StationReport report = new StationReport(
+                id, EPOCH, fromSequence, sequences[station], snapshot, changes, commands, new Watermark(TERM, 0, 0));
+        decider.decideTelemetry(new TelemetryBatch(
+                GATEWAY, List.of(report), snapshot == null ? List.of() : List.of(id), List.of(), false));
     }
 }
