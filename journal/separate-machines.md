@@ -200,3 +200,12 @@ Each row is one run of 5b720b95, at 600 commands a second on one generated grid 
 3. **Not answered.** At 12,600 stations only 1,850 were fresh, links were reset, and the benchmark did not finish in 200 s. Both field hosts were saturated, and the replicas were busy too. It needs more hosts for the field and the gateways.
 
 The restoration's set-up took about 160 s, most of it in `Restoration.setPositions`, because of [the simulator's searches](replica-cpu-time.md#changes). Start faults when `interlock_permits_outstanding` rises, not when the benchmark prints that it runs.
+
+## After the cheaper checks
+
+**Questions.** The [runs around a takeover](takeover-under-load.md) used unfinished code and a tenth of the updates, and only they showed the [extra preemption](bugs/verified-extra-preemption.md), whose history was lost.
+
+1. Does that mismatch recur on the final code, and what does its history show?
+2. What are the large size's slowest answers now, with 8 cores for each replica: without a fault, through leader faults, and with bursts, a model update and consoles?
+
+The cluster is the same as above: eight hosts of 8 cores.
