@@ -11,10 +11,10 @@ import io.interlock.dnp3.master.MasterRequest;
 import io.interlock.dnp3.outstation.OutstationEndpoint;
 import io.interlock.gateway.dnp3.Dnp3Channel;
 import io.interlock.gateway.relay.ExecutedCommands;
+import io.interlock.gateway.relay.ProxiedCommand;
 import io.interlock.gateway.relay.ProxyContext;
 import io.interlock.gateway.relay.ProxySession;
 import io.interlock.gateway.relay.RelayStream;
-import io.interlock.gateway.relay.ScadaCommand;
 import io.interlock.gateway.relay.SwitchCommands;
 import io.interlock.transport.Connection;
 import java.util.Map;
@@ -120,7 +120,7 @@ final class Dnp3Session extends ProxySession<BufferedEvent, ControlRequest> impl
         return outstationsByAddress.get(outstationAddress);
     }
 
-    boolean submitControl(ScadaCommand<ControlRequest> command) {
+    boolean submitControl(ProxiedCommand<ControlRequest> command) {
         return submitCommand(command);
     }
 

@@ -13,8 +13,8 @@ import io.interlock.dnp3.outstation.ResponsePart;
 import io.interlock.gateway.dnp3proxy.RequestRoute.CheckedControl;
 import io.interlock.gateway.driver.CommandChannel.Step;
 import io.interlock.gateway.relay.EventBuffer;
+import io.interlock.gateway.relay.ProxiedCommand;
 import io.interlock.gateway.relay.ProxyContext;
-import io.interlock.gateway.relay.ScadaCommand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,7 +35,7 @@ final class ProxiedOutstation implements OutstationAssociation.Application {
     private boolean hasReceivedBroadcast;
 
     /** The permit limits its lifetime. */
-    private record Selection(ControlSelection select, ScadaCommand<ControlRequest> cancellation) {}
+    private record Selection(ControlSelection select, ProxiedCommand<ControlRequest> cancellation) {}
 
     ProxiedOutstation(
             Dnp3Session session,
@@ -207,9 +207,9 @@ final class ProxiedOutstation implements OutstationAssociation.Application {
         }
     }
 
-    private static ScadaCommand<ControlRequest> createCommand(
+    private static ProxiedCommand<ControlRequest> createCommand(
             CheckedControl control, ControlRequest request, Step step) {
-        return new ScadaCommand<>(
+        return new ProxiedCommand<>(
                 request,
                 step,
                 control.station(),

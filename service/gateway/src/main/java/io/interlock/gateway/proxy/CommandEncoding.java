@@ -3,7 +3,7 @@ package io.interlock.gateway.proxy;
 import io.interlock.gateway.driver.CommandChannel;
 import io.interlock.gateway.iec104.CommandFrames;
 import io.interlock.gateway.relay.ExecutedCommands;
-import io.interlock.gateway.relay.ScadaCommand;
+import io.interlock.gateway.relay.ProxiedCommand;
 import io.interlock.gateway.relay.SwitchCommands;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
@@ -18,10 +18,10 @@ final class CommandEncoding {
     private CommandEncoding() {}
 
     /** {@code request} is an activation or deactivation of the switch {@code target}. */
-    static ScadaCommand<RawAsdu> decodeCommand(RawAsdu request, CommandAddresses.Target target) {
+    static ProxiedCommand<RawAsdu> decodeCommand(RawAsdu request, CommandAddresses.Target target) {
         CommandChannel.Step activationStep =
                 request.isSelect() ? CommandChannel.Step.SELECT : CommandChannel.Step.OPERATE;
-        return new ScadaCommand<>(
+        return new ProxiedCommand<>(
                 request,
                 request.getCause() == Cause.DEACTIVATION ? CommandChannel.Step.CANCEL : activationStep,
                 target.station().station(),

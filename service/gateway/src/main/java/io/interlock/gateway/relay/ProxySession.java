@@ -88,7 +88,7 @@ public abstract class ProxySession<F extends RelayFrame, R extends RelayFrame> i
     }
 
     /** Returns false if the caller must confirm {@code command}, which is in the current frame, negatively. */
-    protected final boolean submitCommand(ScadaCommand<R> command) {
+    protected final boolean submitCommand(ProxiedCommand<R> command) {
         return (command.step() == CommandChannel.Step.CANCEL || tryConsumeToken(commandTokens))
                 && commands.acceptCommand(
                         command,

@@ -56,7 +56,7 @@ public final class SwitchCommands<F extends RelayFrame> {
 
     /** A select until it is executed or deselected, or an execute until it is terminated. */
     private final class Operation {
-        final ScadaCommand<F> request;
+        final ProxiedCommand<F> request;
         final Request.ProxyCommand command;
 
         /** The request that awaits its confirmation, with any repetitions of a select. */
@@ -77,7 +77,7 @@ public final class SwitchCommands<F extends RelayFrame> {
         /** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
         boolean hasEnded;
 
-        Operation(ScadaCommand<F> request, Request.ProxyCommand command) {
+        Operation(ProxiedCommand<F> request, Request.ProxyCommand command) {
             this.request = request;
             this.command = command;
         }
@@ -102,7 +102,7 @@ public final class SwitchCommands<F extends RelayFrame> {
     }
 
     /** Returns false if the caller must confirm it negatively. */
-    public boolean acceptCommand(ScadaCommand<F> request, Arrival arrival) {
+    public boolean acceptCommand(ProxiedCommand<F> request, Arrival arrival) {
         String device = request.device();
         F frame = request.frame();
         var timedFrame = new ExecutedCommands.TimedFrame<>(frame, arrival.stationClockMs());

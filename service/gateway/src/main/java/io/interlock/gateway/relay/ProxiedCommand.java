@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSynchronizeAddress true for the address that closes through the synchronizer
  * @param allowsDirectExecute true if an execute needs no select
  */
-public record ScadaCommand<F extends RelayFrame>(
+public record ProxiedCommand<F extends RelayFrame>(
         F frame,
         CommandChannel.Step step,
         String station,
