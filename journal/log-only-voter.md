@@ -29,3 +29,6 @@ and `LogOnlyVoterProcessTest` the commands. The random faults of `RandomFaultsTe
 
 On two saturated cores, with 12 stations, `scripts/fault-check --log-only-voter` ran six faults of disks and leaders with three replicas, and `LOSE_SITE` and `KILL_SUCCESSOR` with five. No safety row had a violation.
 Both runs failed `ANSWER_TIME`, and the first `RECOVERY`. It has not run at full size.
+
+On e4593040, 10,000 new seeds of `RandomFaultsTest` with the voter passed, from 3300000, and 500 of the whole simulation at three sites, from 3400000. Before that, 5,000 and 900 seeds found
+[one bug](bugs/earlier-disk-blocks-recovery.md). A seed of the whole simulation takes seconds of CPU time, so 10,000 of those have not run.
