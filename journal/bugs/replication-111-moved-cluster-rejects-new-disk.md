@@ -16,6 +16,8 @@ no empty disk was admitted at all. `MemberLocations` now records the addresses o
 A location ends with another registration or disk. It lowers the recovery quorum only if it is that of the process whose boot nonce is the member's last in the log, so the argument of
 [replication-143](replication-142-restart-forgets-registered-address.md) applies.
 
+An id that never was a member has no location and no replaced host, so the leader also admits it at its own `peers` entry.
+
 **Cost.** A replica that never reached the member still needs `cluster add`. One that did not reach its last process does not count the empty disk for a recovery.
 
 **Test.** In `DegradedReplicaTest`: `admitsANewDiskInAMovedClusterIfTheLeaderIsAtItsRegisteredAddress`,

@@ -492,6 +492,17 @@ class DegradedReplicaTest {
         cluster.waitUntil(cluster.replicas.get("r3")::isClean);
     }
 
+    @Test
+    void admitsANewMemberBehindAddressTranslation() {
+        cluster.crashAll();
+        cluster.seedAddresses.put("r4", "r4:7001");
+        List.of("r1", "r2", "r3").forEach(cluster::startReplica);
+        cluster.awaitConvergence();
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r4", "r4:7000"));
+
+        cluster.waitUntil(cluster.startReplica("r4", "r4:7001")::isClean);
+    }
+
     /** r3 moves twice with the same {@code peers} entry, and only it has the last commits. r1 remembers the first move. */
     @Test
     void formsNoRecoveryQuorumBecauseOfAHostThatItsMemberHasLeft() {

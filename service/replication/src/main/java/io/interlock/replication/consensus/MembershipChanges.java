@@ -190,7 +190,15 @@ final class MembershipChanges {
     private boolean isReplacedHost(Peer peer) {
         return !network.isAtRegisteredAddress(peer)
                 && (peer.getState().hasBeenVoter()
-                        || network.findSharedLocation(peer).isEmpty());
+                        || (network.findSharedLocation(peer).isEmpty() && !isFirstHost(peer)));
+    }
+
+    /** An id that never was a member has no replaced host, so this replica's own {@code peers} entry may translate its address. */
+    private boolean isFirstHost(Peer peer) {
+        String replicaId = peer.getMemberId().replicaId();
+        return raft.getLastBootNonce(replicaId) == 0
+                && raft.getMembership().findConfiguredMember(replicaId).isEmpty()
+                && network.isAtSeedAddress(peer);
     }
 
     /** A disk can fail just before a removal is accepted. The removed replica then votes until the others can commit. */

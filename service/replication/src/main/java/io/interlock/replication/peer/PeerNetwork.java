@@ -126,6 +126,10 @@ public final class PeerNetwork {
         return isLogOnlyByReplica.getOrDefault(replicaId, false);
     }
 
+    public boolean isAtSeedAddress(Peer peer) {
+        return peer.wasDialedAt(settings.seedAddresses().get(peer.getMemberId().replicaId()));
+    }
+
     public boolean isAtRegisteredAddress(Peer peer) {
         return isAtAddress(peer, addresses.get(peer.getMemberId().replicaId()));
     }
