@@ -79,6 +79,8 @@ One run at 009f8b6a on 12 shared cores: 60 stations, a third on each protocol wi
 | `COMMAND_RECORDS` | 3 of 93 | DNP3 stations that operate on the select. Without a termination, that is the case which the check exempts for IEC 104, and now for DNP3. The same record then has 0 of 90 |
 | `RECOVERY` | 2 of 22 | The late stations were IEC 104 ones with a slow link or a cache. Not traced |
 
+A second run at eb6aaefe, with seed 4002, proxies on both protocols and delayed SCADA executes, **failed** only `RECOVERY`, 1 of 22, with 5.2 s after a silence. No DNP3 station was late.
+
 ## Checks
 
 - **opendnp3 3.1.2's outstation,** built outside the repository, answered the master at the first attempt, with a point in each input variation that it supports. `RecordedOutstationTest` replays that connection.
