@@ -195,7 +195,7 @@ The fault check ran once with 200 field and network faults and 30 mixed RTUs, on
 | --- | --- | --- | --- |
 | `TRIP_RECORDS` | 0 | 21,214 | |
 | `COMMAND_RECORDS` | 0 | 307 | |
-| `OPENING_EXCEPTION` | 3 | 15,239 | [Probably the checker's error](bugs/lagging-station-records.md) |
+| `OPENING_EXCEPTION` | 3 | 15,239 | [Partly open](bugs/lagging-station-records.md) |
 | `ANSWER_TIME` | 3,023 | 13,289 | The cores were overloaded; not repeated on idle ones |
 | `RECOVERY` | 24 | 200 | Up to 11.5 s, against a bound of 5 s that ignored the RTUs' quarantine. With 8 s more for those RTUs, 2 remain, both after `HOLD_DISPATCHES` |
 
@@ -217,6 +217,11 @@ With 420 IEC 104 stations and 150,000 updates a second, each of two gateways use
 
 One run of `bench --iec104-stations all --stations 1400 --update-rate 500000` on 12 shared cores (220afa81, with a flight recording) kept every station fresh. The gateways used 1.90 and 1.50 cores,
 or at most 1.36 each for 1,000 stations. Answers had a p99 of 31 ms and a maximum of 72 ms. It was not run with 4,200 stations.
+With a leader kill (a78cd68b, one run each), the gateways used 2.22 and 1.71 cores, the slowest answer took 171 ms, and 232 answers of the warm-up took over 250 ms.
+A restoration on 420 stations with a leader kill had a p99 of 88 ms and a maximum of 166 ms, which misses the 50 ms. That preceded the [shorter wait](#openings-at-a-silent-station), whose gain was not measured on processes.
+
+A further fault check (a78cd68b; 70 faults with lost majorities, 60% IEC 104, three cores) **failed**: `OPENING_EXCEPTION` once in 7,208 cases ([traced](bugs/lagging-station-records.md#open)), `RECOVERY` once with 5.4 s after a pause
+of both gateways (not traced), and `ANSWER_TIME` for 685 of 11,908. It recorded 90 trips for 64 real ones.
 
 The 24 scripts that reproduce earlier field bugs ran once on real processes (a78cd68b). They assume the default profile of 4.0.0, with two started connections. Nineteen held unchanged.
 

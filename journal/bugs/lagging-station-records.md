@@ -1,4 +1,4 @@
-# lagging-station-records: Surplus openings and suspect addresses in `FaultRunTest.serviceKeepsItsPromisesUnderFaults` (traced)
+# lagging-station-records: Surplus openings and suspect addresses in `FaultRunTest.serviceKeepsItsPromisesUnderFaults` (partly open)
 
 - **Symptom:** `TRIP_RECORDS` has a surplus opening, always at S1, which speaks IEC 104 behind the proxy. Some runs fail `OPENING_EXCEPTION`, because an opening is refused with `ADDRESS_UNVERIFIED`.
 - **In the suite,** where it runs beside the system tests, it failed in all four runs that reached it (6813e8ce, 507d4e50, a475953a, 250ac631). Only the last had the machine to itself.
@@ -36,6 +36,14 @@ The record of that run is gone. Two new runs, of 60 and 200 faults, had no viola
 - **The suspicion.** The four of the shorter run each followed a real trip. A second reader traced five more in a storm without faults: the RTU had ignored a select, and a breaker tripped 8 to 38 s later, within the commanded switch's window.
   That is the specified rule, because a select may operate. The manual now states it as a limit. A shorter window for a moved breaker gains nothing once 15 s of hidden travel are allowed.
   Ignoring several trips in one entry, or a breaker that recloses, would weaken the rule: a wrong operation causes trips too.
-- **The violation** was probably the checker's. It demanded that the suspicion end whenever the commanded switch reads its target, although a later trip or local operation [must not end it](proxy-22-local-operation-lifts-lock.md).
+- **The checker had an error** that may explain the first violations. It demanded that the suspicion end whenever the commanded switch reads its target, although a later trip or local operation [must not end it](proxy-22-local-operation-lifts-lock.md).
   That fits a suspicion that was excused for 136,000 versions, and then failed three times. `expectsASuspicionToEndOnlyWithATimelyArrival` shows the false violation on a scripted record. The checker now excuses the refusal only if the switch
   reported its original position throughout the window and the following 15 s.
+
+## Open
+
+A third run (a78cd68b, 70 faults, seed 7) failed `OPENING_EXCEPTION` once in 7,208 cases, with the corrected checker and no trip in the field. Both gateways were paused for 5.2 s.
+An opening of S18.132.L31.Q0 was dispatched during the pause and never reached the RTU. A second one, 5 s later, opened the breaker, was recorded as a trip with that permit in doubt, and made the breaker suspect.
+
+By reading, `AddressMonitor` keeps one awaited command for each device, so the failure of the first permit removes that of the second. The arrival then counts as uncommanded beside another opening that has not moved.
+The likely fix is that a switch with a permit in the field for that action is never the wrong device. It was found too late for a fix or a deterministic test.
