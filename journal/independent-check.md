@@ -136,7 +136,8 @@ In the last run, `ONE_LEADER` failed because it demanded three voters, while one
 
 ## Not checked
 
-- Any commit after a78cd68b, and a run of 200 faults. No run lasted over 12 minutes.
+- Any commit after a78cd68b at the full size, and a run of 200 faults. No run lasted over 12 minutes. 7148b775 ran once with 12 stations and three faults on two cores, where `ANSWER_TIME`, `RECOVERY` and `PROGRESS` failed.
+- A passing run of `scripts/client-check`. That last run was its only one, and `--skip-expiry`, which it now rejects, stopped the replicas before the client's export. The other runs started both programs in the same way, by another script.
 - The SCADA proxies on separate machines; a power loss that tears a block or undoes a rename; real RTUs.
 - Restores, forced recovery, upgrades and changes of members under load; JWTs; planned handovers of stations; `/v1/last-known-state`.
 - A close at the far end of a withdrawn circuit, a farm that sustains its island, and an interrupted upload of a model.
