@@ -193,7 +193,7 @@ final class MembershipChanges {
                         || (network.findSharedLocation(peer).isEmpty() && !isFirstHost(peer)));
     }
 
-    /** An id that never was a member has no replaced host, so this replica's own {@code peers} entry may translate its address. */
+    /** An id that never was a member has no replaced host, so this replica's seed address for it may differ. */
     private boolean isFirstHost(Peer peer) {
         String replicaId = peer.getMemberId().replicaId();
         return raft.getLastBootNonce(replicaId) == 0
