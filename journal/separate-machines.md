@@ -209,3 +209,20 @@ The restoration's set-up took about 160 s, most of it in `Restoration.setPositio
 2. What are the large size's slowest answers now, with 8 cores for each replica: without a fault, through leader faults, and with bursts, a model update and consoles?
 
 The cluster is the same as above: eight hosts of 8 cores.
+
+Each row is one run of 7148b775 on the grid of seed 9207, with wind farms and auto-reclose, 1,500,000 updates and 600 commands a second, 5,000 holds and 10,000 tags, after a warm-up of 30 s.
+A leader was paused, slowed or killed every 14 s. The limit was 5.3 to 6.7 ms. The scenario has 840 stale stations.
+
+| Case | Answered: p50; p99; maximum | Failed; undecided | Slowest in the 7 s after each fault | Stale stations | Time that the hypervisor withheld from the replicas; from the worst other host, % |
+| --- | --- | --- | --- | --- | --- |
+| Six faults in 90 s, seed 9207 | 13; 220; 2,806 | 885 (1.0%); 3 | 362; **2,806**; 236; 478; 327; 600 | 898 | 4 to 11; 33 |
+| The same, seed 6208 | 20; 830; 3,022, failed requests included | 2,324 (2.7%); 21 | 296; 261; 2,532; 990; 2,170; 3,022 | 1,367 | 5 to 10; 37 |
+| Five bursts of load shedding, a model update and 300 consoles in 45 s, seed 6209 | 85; 1,428; 7,668 | 8,657 (**22%**); 13, and 71% of the bursts' commands | No fault, but two elections | 1,230 | 8 to 33; 38 |
+
+1. **The mismatch did not recur,** in about 210,000 requests, so it is still not traced. There was no accident.
+2. **With the same faults, ffc960ef had [failed 14.7%](takeover-under-load.md#on-separate-hosts),** on other hosts. In the first row, no request outside those 7 s failed, their p99 was 110, and the slowest three were single searches of 424 to 470.
+   All failures followed one kill, whose successor had not led before. For 2 s its workers got 2 to 3.5 cores and waited for about as many. The compiler took 1 to 2, **and the collector's pauses and refinement 1 to 2.**
+   That share is new to us. The young generation is promoted at once, so each later store into such an object is a card to refine; we suspect that, and did not test it.
+3. The other two rows show the hosts as much as the service: 400 to 500 further stations were stale, which makes checks dearer. They also show that nothing is in reserve for that.
+
+The cluster ran for 14 minutes.

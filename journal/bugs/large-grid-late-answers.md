@@ -4,5 +4,5 @@
   A mixed burst failed 3,239 of its 6,000 requests, and 296 of the operators' ([measurements](../concurrent-checks.md#measurements)). A [model activation](../model-chunks.md#measurements) cost up to 710 ms.
   A takeover under load, and elections without a fault, [fail requests too](../time-breakdown.md#after-the-concurrent-checks); the takeover was [traced](../takeover-under-load.md).
   [Later](../replica-cpu-time.md#in-a-cluster), load shedding took at most 50 ms in one run.
-- **Causes:** Single long checks, and the mean cost of a check; see [what stands in the way](../concurrent-checks.md#what-stands-in-the-way). The activation was not traced.
+- **Causes:** Single long checks, and the mean cost of a check; see [what stands in the way](../concurrent-checks.md#what-stands-in-the-way). [An activation](../thread-priorities.md#measurements) has since cost 71 to 250 ms.
 - **No expected-to-fail test:** These are times on a large, idle machine, and CI has no timed tests. `scripts/hard-traffic large` measures them, and `WorkGateTest` limits the steps of recorded requests.
