@@ -174,6 +174,21 @@ Each column is one run at the large size. The last is fede2e00 on one idle machi
 
 The host withheld 58 and 31 CPU seconds in the first and the last run. At the standard size, this comparison shows no gain.
 
+## Old (ffc960ef) against new (b4de9887)
+
+`scripts/hard-traffic large restoration --seed 6207 --warm-up 20 --duration 20`, alternately on one machine with 32 cores. Semicolons separate the runs. None had an accident or mismatch.
+
+| Restoration | Old | New |
+| --- | --- | --- |
+| Host's wait, CPU s | **1,368**; 2; 2 | **317**; 3; 3 |
+| Limit | 3.0; 1.7; 1.6 | 1.3; 2.0; 1.7 |
+| Answered: p50 | 118; 5.0; 5.3 | 4.1; 4.3; 4.7 |
+| p90 | 565; 13; 16 | 11; 11; 13 |
+| p99 | 1,289; 27; 41 | 24; 26; 28 |
+| Maximum | 2,906; 421; 205 | **223; 149; 343** |
+| Failed/undecided | **3,534**/0; 0/2; 0/0 | none |
+| Elections | 1; 0; 0 | none |
+
 ## An hour on separate machines (025cefe, before 4.0.0)
 
 The large restoration with 5,000 holds, seed 9301, had a p50 of 11 and a p99 of 108, and 0.34% of its requests failed. Outside a model activation and two leader kills, the p99 was 77 and 0.03% failed.
