@@ -92,9 +92,8 @@ public record Dnp3Point(
                 && (index == commandAddress || index == synchronizeAddress)) {
             return Action.CLOSE;
         }
-        boolean isOpeningIndex = openCommandAddress == NO_INDEX
-                ? index == commandAddress || index == synchronizeAddress
-                : index == openCommandAddress;
+        // The synchronizing output may close on any code, and an opening is permitted even for an unknown position.
+        boolean isOpeningIndex = index == (openCommandAddress == NO_INDEX ? commandAddress : openCommandAddress);
         return isOpeningIndex && controlCode == commandType.getControlCode(false) ? Action.OPEN : null;
     }
 

@@ -56,6 +56,7 @@ class Dnp3PointListTest {
         assertThat(point.findAction(0, closeCode)).isEqualTo(Action.CLOSE);
         assertThat(point.findAction(9, closeCode)).isEqualTo(Action.CLOSE);
         assertThat(point.findAction(openIndex, openCode)).isEqualTo(Action.OPEN);
+        assertThat(point.findAction(9, openCode)).isNotEqualTo(Action.OPEN);
         assertThat(point.findAction(1, closeCode)).isNull();
         assertThat(point.findAction(0, 0x7F)).isNull();
     }
