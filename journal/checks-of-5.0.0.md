@@ -46,6 +46,44 @@ The model that ran [the independent check](independent-check.md) also read these
 | Changes of the fault check and the random simulations | 007b6009, a78cd68b, bb2bbdee | bb2bbdee exempts DNP3 RTUs that operate on the select from `COMMAND_RECORDS`; that is now a known issue with a test |
 | The shorter wait for a link test | 0aec6740 | The 30 ms omit the standby's round trip to the RTU, so on a link slower than about 10 ms the first opening is refused, and must be repeated. Not reproduced |
 
+### Read after the last changes
+
+A further model that wrote none of the code read these. It ran one scratch simulation, which is not in the repository; all else is by reading.
+
+| Area | Commits | Finding |
+| --- | --- | --- |
+| The DNP3 proxy: router, codecs, selections, responses and event buffers | 3397c5e1, 8de40604, 54e629ed, 071e0209 | **An opening code at a `synchronize_address` is checked as an opening.** An output that acts on any code would close the breaker with that permit. Not reproduced. No path was found for a control without a permit, or for an operate after a failure status of the proxy: a leader replays a receipt before it rejects a request |
+| The same, at an RTU with a faulty parser | 8de40604 | A time write may have any count. An RTU that reads one object regardless would parse the rest as further headers |
+| The IEC 104 proxy on the shared code | 3397c5e1, 071e0209 | None |
+| An opening proven by its travel | 5e428cf7 | The proof now relies on the backlog estimate, which takes a backlog that drains below saturation on a new connection for a clock offset. No trip was hidden in 24 simulated cases with up to 96 queued events. They do not cover that backlog, and whether a confirmation overtook the trip was not checked |
+| Line noise | eb6aaefe | A link error keeps the partial fragment. If an RTU restarts the transport sequence for each fragment and awaits no confirmation between two, a burst can join their segments. Not reproduced |
+| Evictions, the wait for a link test, and leader timeouts | c96d967b, 0aec6740, d34a6ca2 | None that affects safety |
+
+| Check or test changed since ffc960ef | Strictness |
+| --- | --- |
+| `attributesAnOpeningInAQuarantineByItsTravel` (a78cd68b) | **Weaker, and the commit does not say so.** It opens 3 s after the kill, not 1.5 s. At 1.5 s, the busy station's commanded opening is recorded as a trip (simulated) |
+| `ANSWER_TIME` of DNP3 commands (071e0209) | Weaker: it omits the wait in the master, also behind a slow response of the proxy |
+| `INCONCLUSIVE` | Weaker at DNP3 RTUs that operate on the select: it also excuses the proxy's own `NO_SELECT`, and exempts that operate from `ANSWER_TIME` |
+| `COMMAND_RECORDS` | Weaker at those RTUs; this is the known issue false-trip-on-select |
+| `OpeningRefusalCheck` | Weaker only if the switch reported its original position throughout the window and 15 s more, where the old demand was wrong |
+| The oracle's `Conflict`; `OwnedStreamTest`; `FailoverTest` | They follow intended changes of behavior. The bounds of `FailoverTest` are unchanged, but no longer apply to one extended follower of a warm leader |
+| The work gate; `TrustedSizeTest` | Weaker: 7 maxima and 2 means rose by at most 6%, with the same outcome counts; 100 more lines |
+| `AuthorizationBindingTest`, `ExecutionCheck`, `Iec104BacklogTest`, `OwnerTakeoverSimulationTest`, `EventBacklogSimulationTest` | At least as strict |
+| `ContractionPropertyTest` | As strict. Its new case omits states without a commanded device, where it failed |
+
+The model that coordinated the work read the following, and ran nothing for them.
+
+| Area | Commits | Finding |
+| --- | --- | --- |
+| The log-only voter's replication | 007b6009 | None; it suggested a guard |
+| Restarts, recovery, members and the log reader | bad730eb, 530a93cd, dcecc917, 9118974d, e00e8ec4 | None |
+| The commit hint, empty disks, and checks during an upgrade | de7973bc, 45e9897f, 2ec33fa1 | No unsafe case |
+| Concurrent checks, and tags that are logged without the version of their check | de965417, 2c91e255 | No unsafe case; 08690b5d followed from this reading |
+| Later changes of checks | 08690b5d, fa5b4286, bd3597fb | None |
+| The handover that keeps readings, and saved reports | 220afa81, 876a3b96 | None |
+| The kernel's part, before it was committed | 69462144, 56a8eab9 | None |
+| Let a worker start its next check itself, and save one hand-off to the state thread | 9d764fab | None |
+
 ## Run
 
 | Check | Commit | Result |
