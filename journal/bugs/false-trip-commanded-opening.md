@@ -28,3 +28,6 @@ event behind the confirmation. With equal links such a trip is credited too, bec
 
 **Rejected for the change of gateway.** The leader could take the proof if no movement was logged since the dispatch. The gateway can retract it, as after a negative termination, and a real
 trip on the followed stream can overtake that retraction.
+
+**At a busy station, 1.5 s after a takeover,** the travel does not prove the opening yet; after 3 s it does. a78cd68b had lengthened that test's wait, which a second reader noticed.
+`attributesAnOpeningAtABusyStationSoonAfterItsTakeover` now expects the failure.

@@ -72,12 +72,32 @@ class MovementCauseSimulationTest {
 
     /** After a takeover, no reply shows the original position. The cache hides a trip that precedes the opening. */
     @ParameterizedTest
-    @CsvSource({"false, false, PERMIT", "true, false, UNCOMMANDED", "false, true, PERMIT", "true, true, UNCOMMANDED"})
-    void attributesAnOpeningInAQuarantineByItsTravel(boolean hasTripped, boolean isBusy, String cause) {
+    @CsvSource({
+        "false, false, 30, PERMIT",
+        "true, false, 30, UNCOMMANDED",
+        "true, true, 30, UNCOMMANDED",
+        "false, true, 60, PERMIT",
+        "true, true, 60, UNCOMMANDED"
+    })
+    void attributesAnOpeningInAQuarantineByItsTravel(boolean hasTripped, boolean isBusy, int stepCount, String cause) {
+        openAfterTakeover(hasTripped, isBusy, stepCount);
+
+        assertMovements("CLOSE PERMIT", "OPEN " + cause);
+    }
+
+    @Test
+    void attributesAnOpeningAtABusyStationSoonAfterItsTakeover() {
+        openAfterTakeover(false, true, 30);
+
+        KnownBugs.expectFailure("false-trip", () -> assertMovements("CLOSE PERMIT", "OPEN PERMIT"));
+    }
+
+    /** The opening follows the owner's failure by {@code stepCount} steps of 50 ms. */
+    private void openAfterTakeover(boolean hasTripped, boolean isBusy, int stepCount) {
         startCluster(OutstationBehavior.STATION_WIDE_CACHE);
         dispatchCommand(Action.CLOSE, 8_000);
         cluster.getGatewayProcess(getActiveGateway()).kill();
-        for (int step = 0; step < 60; step++) {
+        for (int step = 0; step < stepCount; step++) {
             if (isBusy) {
                 cluster.moveDevice(
                         "A.PROBE",
@@ -92,8 +112,6 @@ class MovementCauseSimulationTest {
                 .isTrue();
 
         dispatchCommand(Action.OPEN, 12_000);
-
-        assertMovements("CLOSE PERMIT", "OPEN " + cause);
     }
 
     /** The station is as slow for the standby, so the owner keeps it. */
