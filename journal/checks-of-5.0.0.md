@@ -53,7 +53,7 @@ A further model that wrote none of the code read these. It ran one scratch simul
 | Area | Commits | Finding |
 | --- | --- | --- |
 | The DNP3 proxy: router, codecs, selections, responses and event buffers | 3397c5e1, 8de40604, 54e629ed, 071e0209 | **An opening code at a `synchronize_address` was checked as an opening.** An output that acts on any code would close the breaker with that permit. Fixed in a766a292, whose code and unit test were read again. No path was found for a control without a permit, or for an operate after a failure status of the proxy: a leader replays a receipt before it rejects a request |
-| The same, at an RTU with a faulty parser | 8de40604 | A time write may have any count. An RTU that reads one object regardless would parse the rest as further headers |
+| The same, at an RTU with a faulty parser | 8de40604 | A time write may have any count. An RTU that reads one object regardless would parse the rest as further headers. Such a write is now rejected |
 | The IEC 104 proxy on the shared code | 3397c5e1, 071e0209 | None |
 | An opening proven by its travel | 5e428cf7 | The proof now relies on the backlog estimate, which takes a backlog that drains below saturation on a new connection for a clock offset. No trip was hidden in 24 simulated cases with up to 96 queued events. They do not cover that backlog, and whether a confirmation overtook the trip was not checked |
 | Line noise | eb6aaefe | A link error keeps the partial fragment. If an RTU restarts the transport sequence for each fragment and awaits no confirmation between two, a burst can join their segments. Not reproduced |

@@ -165,9 +165,12 @@ final class Dnp3RequestRouter {
         } else {
             return rejectRequest(InternalIndication.FUNCTION_NOT_SUPPORTED);
         }
-        // A size prefix would hide further headers from this parser, but not from one that ignores it.
+        // A size prefix or a second time would hide further headers from this parser, but not from one that ignores it.
         return hasOnly(blocks, isAllowed)
-                        && blocks.stream().noneMatch(block -> block.qualifier().hasSizePrefix())
+                        && blocks.stream()
+                                .noneMatch(block -> block.qualifier().hasSizePrefix()
+                                        || (block.variation().group() == ObjectVariation.TIME_GROUP
+                                                && block.objects().size() > 1))
                 ? Relay.PLAIN
                 : rejectRequest(InternalIndication.OBJECT_UNKNOWN);
     }

@@ -160,6 +160,7 @@ class Dnp3ProxyControlTest extends AbstractDnp3ProxyTest {
                 Map.entry("02 0a01 000202 01", "OBJECT_UNKNOWN"),
                 Map.entry("02" + CLOSE_EARTH, "OBJECT_UNKNOWN"),
                 Map.entry("02 3201 5b01 1600 000000000000" + CLOSE_EARTH, "OBJECT_UNKNOWN"),
+                Map.entry("02 3201 0702 000000000000 0a0100020201", "OBJECT_UNKNOWN"),
                 Map.entry("02 7002 1701 00 4142", "OBJECT_UNKNOWN"),
                 Map.entry("01 0c0106", "OBJECT_UNKNOWN"),
                 Map.entry("01 0100 0701", "PARAMETER_ERROR"),
