@@ -40,10 +40,16 @@ The record of that run is gone. Two new runs, of 60 and 200 faults, had no viola
   That fits a suspicion that was excused for 136,000 versions, and then failed three times. `expectsASuspicionToEndOnlyWithATimelyArrival` shows the false violation on a scripted record. The checker now excuses the refusal only if the switch
   reported its original position throughout the window and the following 15 s.
 
-## Open
+## Two openings of one breaker
 
 A third run (a78cd68b, 70 faults, seed 7) failed `OPENING_EXCEPTION` once in 7,208 cases, with the corrected checker and no trip in the field. Both gateways were paused for 5.2 s.
 An opening of S18.132.L31.Q0 was dispatched during the pause and never reached the RTU. A second one, 5 s later, opened the breaker, was recorded as a trip with that permit in doubt, and made the breaker suspect.
 
-By reading, `AddressMonitor` keeps one awaited command for each device, so the failure of the first permit removes that of the second. The arrival then counts as uncommanded beside another opening that has not moved.
-The likely fix is that a switch with a permit in the field for that action is never the wrong device. It was found too late for a fix or a deterministic test.
+`AddressMonitor` keeps one awaited command for each device, so the failure of the first permit removed that of the second. The arrival then counted as uncommanded beside another opening that has not moved.
+In the record, that is the opening of S18.33.F7.Q0, dispatched 7.2 s before the arrival. For the same reason, a wrong switch that the second command moved raised no suspicion.
+
+- **Fix:** From format level 5 on, a failure keeps the awaited command while a later permit for that device is in the field. The opening is still recorded as a trip (false-trip).
+- **Rejected:** Exempting every switch with a permit in the field. An old permit in doubt would then hide a wrong movement, and the second command would still be unsupervised.
+- **Limit:** "Later" is the order of the permits' checks. Two permits that are dispatched in the reverse order behave as before.
+- **Tests:** `CommissioningTest.arrivalOfASecondOpeningIsNoWrongMovementAfterTheFirstHasFailed` and `suspectsAnotherSwitchWhileTheSecondOfTwoOpeningsHasNotFailed`, which show the bug at level 4.
+  The fault check was not repeated, and the time of the first permit's failure was not read from the record.

@@ -383,6 +383,35 @@ class CommissioningTest {
         assertThat(isRefusedAsUnverified("spare")).isEqualTo(isSuspected);
     }
 
+    /** Another breaker is commanded too, and does not move. Level 4 forgets the second opening of spare when the first one fails. */
+    @ParameterizedTest
+    @CsvSource({"4, true", "5, false"})
+    void arrivalOfASecondOpeningIsNoWrongMovementAfterTheFirstHasFailed(int formatLevel, boolean isSuspected) {
+        List<Decision> openings = dispatchTwoOpenings(formatLevel);
+        assertThat(interlock.requestAndDispatch("other", Action.OPEN).outcome()).isEqualTo(Outcome.DISPATCHED);
+        interlock.reportStatus(STATION, openings.getFirst().permitId(), CommandStatus.NOT_EXECUTED);
+        interlock.reportAcknowledgement(openings.getLast(), true, false);
+
+        interlock.changePoint("spare", PointValue.OPEN);
+
+        assertThat(findWrongDeviceAlarm() != null).isEqualTo(isSuspected);
+        assertThat(isRefusedAsUnverified("other")).isEqualTo(isSuspected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0, false", "5, 0, true", "5, 1, false", "5, 0 1, false", "5, 1 0, false"})
+    void suspectsAnotherSwitchWhileTheSecondOfTwoOpeningsHasNotFailed(
+            int formatLevel, String failedIndexes, boolean isSuspected) {
+        List<Decision> openings = dispatchTwoOpenings(formatLevel);
+        Stream.of(failedIndexes.split(" "))
+                .map(index -> openings.get(Integer.parseInt(index)).permitId())
+                .forEach(permitId -> interlock.reportStatus(STATION, permitId, CommandStatus.NOT_EXECUTED));
+
+        interlock.changePoint("Q9", PointValue.OPEN);
+
+        assertThat(isRefusedAsUnverified("Q9")).isEqualTo(isSuspected);
+    }
+
     @Test
     void refusesEveryDispatchInShadowMode() {
         declareSetup("g1", false, true);
@@ -513,6 +542,21 @@ class CommissioningTest {
                             false,
                             Set.of(STATION)));
         }
+    }
+
+    private List<Decision> dispatchTwoOpenings(int formatLevel) {
+        ModelDefinition model = createNetwork("Q0", "spare")
+                .addBreaker("other", "bus", "other.end", Position.CLOSED)
+                .buildDefinition();
+        rowHashes.put("other", 6L);
+        interlock = new TestInterlock(model, RuleModes.DEFAULTS, formatLevel);
+        interlock.connectStations();
+        declareSetup("g1", false, false);
+        Decision first = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.advanceTime(5_000);
+        List<Decision> openings = List.of(first, interlock.requestAndDispatch("spare", Action.OPEN));
+        assertThat(openings).map(Decision::outcome).containsOnly(Outcome.DISPATCHED);
+        return openings;
     }
 
     private PointVerification verifyPoint(String user, String point) {

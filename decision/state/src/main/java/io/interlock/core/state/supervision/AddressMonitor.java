@@ -11,6 +11,7 @@ import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.supervision.AddressEvidence.Suspicion;
 import io.interlock.core.state.table.CommandProgress;
@@ -83,11 +84,23 @@ final class AddressMonitor {
                             computeExtensionMs(permit.device()),
                             false,
                             false));
-        } else if ((permit.state() == PermitState.FAILED && !mayHaveStartedAnotherDrive(permit))
+        } else if ((permit.state() == PermitState.FAILED
+                        && !mayHaveStartedAnotherDrive(permit)
+                        && !hasLaterCommand(permit))
                 || permit.state() == PermitState.COMPLETED) {
             // A movement in the same entry is still compared with the command.
             settledDevices.add(permit.device());
         }
+    }
+
+    /** Returns whether a later permit for the device of {@code failed} is in the field. The awaited command is then that permit's. */
+    private boolean hasLaterCommand(Permit failed) {
+        return transaction.getFormatLevel() >= StreamRecord.FORMAT_LEVEL
+                && model.getPoints().findIndex(failed.device()) != IdIndex.ABSENT
+                && tables.permits().getPermitsInField(model.getPoints().requireIndex(failed.device())).stream()
+                        .map(TrackedPermit::getPermit)
+                        .anyMatch(
+                                other -> other.state().isInField() && other.networkVersion() > failed.networkVersion());
     }
 
     /** A command that the station may have begun fails only after its own switch's operating time. Another drive can be slower. */
