@@ -92,7 +92,7 @@ The same eight hosts answer them, with 2 cores for the voter. The run was on a78
 **No promise on permits, reads or durability broke,** in 79,124 decisions and 15,599 commanded movements. The four journals are equal, and `audit verify` found no mismatch on three replicas. A fault ended the audit of the fourth.
 
 - **The voter** gave the main site every decision at 294. After its own power loss it is suspect, so at 174 it and the main site could not elect, as the manual says.
-- **Events.** All 18 openings at fresh DNP3 stations between 65 and 79 are in the journal. About 20 are missing from 174 to 199, when their owner had no power and no leader could replace it; that was not traced.
+- **Events.** All 18 openings at fresh DNP3 stations between 65 and 79 are in the journal. About 20 are missing from 174 to 199, when their owner had no power and no leader could replace it: [trips-lost-without-owner](bugs/trips-lost-without-owner.md).
 - **Records.** `TRIP_RECORDS` failed twice and `COMMAND_RECORDS` 115 times; see the findings. The ten that the report prints are at RTUs that operate on the select, as are 350 of the 386 DNP3 movements with a `commandInDoubt`.
 - **Time.** Outside the outages, 133 of 47,445 answers took over 250 ms; the median was 27 ms and the p99 169. Three decisions were undecided.
 

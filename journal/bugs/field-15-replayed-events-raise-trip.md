@@ -1,6 +1,8 @@
 # Repeated events were journaled as a trip
 
 **Since 5.0.0,** only time tags identify a repeated event. An untagged one in an initial backlog is `POSSIBLE` and counts as a trip, so the case below shows again at an RTU without tags.
+This regression is open. `OwnedStreamTest.backlogThatRepeatsRecordedMovementsIsNoTrip` is expected to fail without tags, and passes with them.
+The fix of 4.0.0, which follows, could hide a real trip.
 
 Found by the model-run test of the field. After a rolling restart of the gateways, a commanded opening was recorded again without a command.
 

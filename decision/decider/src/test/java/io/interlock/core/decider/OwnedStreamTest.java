@@ -375,6 +375,29 @@ class OwnedStreamTest {
                 .containsExactly(expectedActions.split(" ", -1));
     }
 
+    /** The successor's own event queue still has an opening and a close that the previous owner has reported. */
+    @ParameterizedTest
+    @CsvSource({"10, 20", ","})
+    void backlogThatRepeatsRecordedMovementsIsNoTrip(Long openTagMs, Long closeTagMs) {
+        owner.send(createUnknown(), createEvent(OPEN, openTagMs), new ChangedReading("Q0", PointValue.OPEN));
+        owner.send(createUnknown(), createEvent(CLOSED, closeTagMs), new ChangedReading("Q0", PointValue.CLOSED));
+        Owner successor = startOwner("g2");
+        successor.send(createReadings(PointValue.CLOSED));
+
+        successor.send(
+                createUnknown(),
+                new SwitchEvent("Q0", OPEN, openTagMs, true),
+                new SwitchEvent("Q0", CLOSED, closeTagMs, true));
+
+        List<String> recorded = describeMovements();
+        assertThat(recorded).startsWith("OPEN EVENT", "CLOSE EVENT");
+        if (openTagMs == null) {
+            KnownBugs.expectFailure("field-15", () -> assertThat(recorded).hasSize(2));
+        } else {
+            assertThat(recorded).hasSize(2);
+        }
+    }
+
     /** The events of the first opening and close are lost, and those of a second one have no tags. */
     @Test
     void tripAndRecloseDirectlyAfterLostEventsPassForThem() {

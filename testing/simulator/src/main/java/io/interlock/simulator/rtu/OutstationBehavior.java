@@ -91,7 +91,9 @@ public enum OutstationBehavior {
     /** DNP3: events have no time. */
     UNTIMED_EVENTS,
     /** DNP3: sends all events unsolicited, and rejects the request to disable that. */
-    UNSOLICITED_EVENTS;
+    UNSOLICITED_EVENTS,
+    /** Closes a new TCP connection while it has another one. */
+    REFUSED_SECOND_SOCKET;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {

@@ -56,7 +56,7 @@ public abstract class RtuConnection<E> implements ConnectionHandler {
             timer = station.getLoop()
                     .schedulePeriodically(TIMER_PERIOD_NS, () -> closeOnInvalidInput(this::checkTimers));
         } else {
-            onClose("the station has stopped");
+            onClose("the station has stopped, or refuses a second connection");
         }
     }
 

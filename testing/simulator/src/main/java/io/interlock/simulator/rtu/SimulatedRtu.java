@@ -194,8 +194,11 @@ public abstract class SimulatedRtu<E> implements ProtocolDriver {
         }
     }
 
-    /** Returns false if the station stopped during the handshake of {@code connection}. */
+    /** Returns false if the station stopped during the handshake of {@code connection}, or refuses a second one. */
     boolean addConnection(RtuConnection<E> connection) {
+        if (hasBehavior(OutstationBehavior.REFUSED_SECOND_SOCKET) && !connections.isEmpty()) {
+            return false;
+        }
         if (hasBehavior(OutstationBehavior.SINGLE_SOCKET)) {
             dropLinks(null);
         }

@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -11,6 +12,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.testing.KnownBugs;
 import io.interlock.gateway.driver.StationProfile.EventQueue;
 import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
@@ -101,6 +103,77 @@ class Dnp3SimulationTest extends AbstractOwnerTest {
                 () -> assertThat(describeMovements("A.SPARE").getLast()).isEqualTo("OPEN PERMIT EVENT"));
     }
 
+    /** The breaker trips after the RTU has received the select, and before the operate. */
+    @Test
+    void tripDuringTheHandshakeOfAnOpeningIsUncommanded() {
+        dispatchOpeningOverSlowLink();
+        long operateMs =
+                waitUntil(() -> cluster.fieldEvents.stream().anyMatch(FieldEvent.CommandReceived.class::isInstance));
+
+        // The simulation is deterministic, so a second run has the operate at the same time.
+        dispatchOpeningOverSlowLink();
+        cluster.runForMs(operateMs - 50);
+        assertThat(cluster.fieldEvents).noneMatch(FieldEvent.CommandReceived.class::isInstance);
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.OPEN);
+        cluster.runForMs(5_000);
+
+        assertThat(describeMovements("A.SPARE")).hasSize(2);
+        KnownBugs.expectFailure(
+                "trip-during-dnp3-handshake",
+                () -> assertThat(describeMovements("A.SPARE")).endsWith("OPEN UNCOMMANDED EVENT"));
+    }
+
+    /** A killed owner's connection closes, whereas a paused owner's stays open. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void standbyTakesOverAtAnRtuThatRefusesASecondSocket(boolean isPaused) {
+        startDnp3Cluster(OutstationBehavior.REFUSED_SECOND_SOCKET);
+        SimulatedProcess owner = cluster.getGatewayProcess(getOwner());
+        if (isPaused) {
+            owner.pause();
+        } else {
+            owner.kill();
+        }
+        cluster.runForMs(30_000);
+
+        if (isPaused) {
+            KnownBugs.expectFailure(
+                    "refused-second-socket", () -> assertThat(isFresh()).isTrue());
+            owner.kill();
+            cluster.runForMs(30_000);
+        }
+        assertThat(isFresh()).isTrue();
+    }
+
+    /** Without a leader, no gateway replaces the owner and reads the RTU's queue, which holds 2,000 events. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsATripWhileTheStationHasNoOwner(boolean overflowsQueue) {
+        startDnp3Cluster(OutstationBehavior.EXCLUSIVE_QUEUE);
+        cluster.group.getReplicas().forEach(replica -> replica.getProcess().pause());
+        cutGatewayPower(getOwner());
+        cluster.runForMs(5_000);
+        tripAndReclose(500);
+        for (int index = 0; index < (overflowsQueue ? 2_500 : 100); index++) {
+            cluster.moveDevice(
+                    "A.Q9",
+                    index % 2 == 0 ? ControlMessages.Indication.INTERMEDIATE : ControlMessages.Indication.CLOSED);
+            cluster.runForMs(8);
+        }
+
+        cluster.group.getReplicas().forEach(replica -> replica.getProcess().resume());
+        cluster.runForMs(20_000);
+
+        assertThat(isFresh()).isTrue();
+        if (overflowsQueue) {
+            KnownBugs.expectFailure(
+                    "trips-lost-without-owner",
+                    () -> assertThat(describeMovements(BREAKER)).hasSize(2));
+        } else {
+            assertThat(describeMovements(BREAKER)).hasSize(2);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "EXCLUSIVE_QUEUE, EXCLUSIVE, 0",
@@ -146,6 +219,14 @@ class Dnp3SimulationTest extends AbstractOwnerTest {
         Iec104Field mixed = Iec104Field.createMixedDnp3(seed, directory);
         assertThat(mixed.behaviorsByStation().get("A")).contains(OutstationBehavior.SINGLE_SOCKET);
         assertThatNoException().isThrownBy(() -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, mixed));
+    }
+
+    private void dispatchOpeningOverSlowLink() {
+        startDnp3Cluster(OutstationBehavior.EXCLUSIVE_QUEUE);
+        cluster.world.setRouteDelay((from, to) -> from.equals("A") ? MILLISECONDS.toNanos(100) : 0);
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.CLOSED);
+        cluster.runForMs(3_000);
+        assertThat(submitCommand("A.SPARE", Action.OPEN, true).outcome()).isEqualTo(Outcome.DISPATCHED);
     }
 
     private void startDnp3Cluster(OutstationBehavior behavior) {
