@@ -176,18 +176,42 @@ The host withheld 58 and 31 CPU seconds in the first and the last run. At the st
 
 ## Old (ffc960ef) against new (b4de9887)
 
-`scripts/hard-traffic large restoration --seed 6207 --warm-up 20 --duration 20`, alternately on one machine with 32 cores. Semicolons separate the runs. None had an accident or mismatch.
+`scripts/hard-traffic large CASE --seed 6207 --warm-up 20 --duration 20`, alternately on one machine with 32 cores. There was no mismatch, and one accident, by a trip (first new faults run).
+Large faults and reclosing share one figure for the host's wait. Shares and MiB are the longest-serving leader's.
 
-| Restoration | Old | New |
+| Run | Host's wait, s | Limit | Answered: p50/p90/p99/maximum | Failed/undecided | Elections | State thread: computing/system/run queue, % | Disk/collector, % | Replicas' CPU s/MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Restoration, old | **1,368** | 3.0 | 118/565/1289/2906 | **3534**/0 | 1 | 20/3/36 | 34/9.8 | 239/3281 |
+| | 2 | 1.7 | 5.0/13/27/421 | 0/2 | 0 | 22/9/10 | 39/3.7 | 205/3278 |
+| | 2 | 1.6 | 5.3/16/41/205 | 0/0 | 0 | 22/8/12 | 38/4.0 | 228/3248 |
+| new | **317** | 1.3 | 4.1/11/24/223 | 0/0 | 0 | 20/9/10 | 39/2.9 | 164/3286 |
+| | 3 | 2.0 | 4.3/11/26/149 | 0/0 | 0 | 23/9/7 | 41/3.3 | 181/3267 |
+| | 3 | 1.7 | 4.7/13/28/343 | 0/0 | 0 | 23/8/12 | 41/3.8 | 193/3282 |
+| Faults, old | 35 | 2.0 | 8.8/27/120/645 | 0/0 | 3 | 17/5/9 | 34/5.2 | 246/3280 |
+| | 1 | 1.3 | 5.7/18/76/325 | 0/0 | 3 | 15/5/5 | 48/4.1 | 217/3296 |
+| | 2 | 1.5 | 5.9/19/117/770 | 0/0 | 4 | 13/5/7 | 30/4.3 | 220/3301 |
+| new | 2 | 1.7 | 5.1/16/83/286 | 0/0 | 3 | 15/5/8 | 31/3.4 | 192/3315 |
+| | 75 | 1.5 | 5.4/16/69/230 | 0/0 | 3 | 14/5/9 | 47/3.6 | 196/3277 |
+| | 1 | 1.5 | 5.6/18/104/411 | 0/0 | 3 | 15/6/6 | 31/22 (one 3 s pause) | 212/3311 |
+| Reclosing, old | 35 | 2.3 | 110/351/742/2925 | **2615**/5 | 1 | 20/3/36 | 25/11 | 393/3254 |
+| | 1 | 1.8 | 17/44/92/226 | 0/6 | 0 | 25/6/32 | 34/6.6 | 356/3216 |
+| | 2 | 1.8 | 20/53/139/394 | 0/14 | 0 | 25/5/35 | 32/7.9 | 375/3225 |
+| new | 2 | 2.0 | 34/114/255/867 | 0/**124** | 0 | 27/4/39 | 29/7.6 | 389/3225 |
+| | 75 | 2.0 | 82/275/655/1883 | **941**/8 | 0 | 26/4/39 | 31/10 | 357/3223 |
+| | 1 | 1.9 | 39/173/457/1953 | **340/152** | 0 | 25/4/40 | 29/8.1 | 393/3221 |
+
+| Restoration's phases, p99 | Old | New |
 | --- | --- | --- |
-| Host's wait, CPU s | **1,368**; 2; 2 | **317**; 3; 3 |
-| Limit | 3.0; 1.7; 1.6 | 1.3; 2.0; 1.7 |
-| Answered: p50 | 118; 5.0; 5.3 | 4.1; 4.3; 4.7 |
-| p90 | 565; 13; 16 | 11; 11; 13 |
-| p99 | 1,289; 27; 41 | 24; 26; 28 |
-| Maximum | 2,906; 421; 205 | **223; 149; 343** |
-| Failed/undecided | **3,534**/0; 0/2; 0/0 | none |
-| Elections | 1; 0; 0 | none |
+| client | 796/10/12 | 7.7/10/11 |
+| queued | 665/5.6/7.1 | 4.8/4.3/5.4 |
+| searching | 103/19/24 | 16/16/18 |
+| replicating | 137/7.5/8.6 | 7.0/7.5/7.4 |
+
+What stands in the way:
+
+1. **Restoration:** single checks of up to 340. Searching dominates 71-82% of the slowest 1% (old: 1-77%).
+2. **Faults:** queueing dominates 43-70% of them (old: 46-70%).
+3. **Reclosing regressed** on a quiet host; the cause is untraced. The state thread waits for a core, and the slowest requests are queued or in `client`, which includes retries.
 
 ## An hour on separate machines (025cefe, before 4.0.0)
 
