@@ -87,3 +87,9 @@ has 20,000 and 4,096 steps for those. One such cause remains: the support of a c
 | A shorter attempt on single nodes after an unwatchable read | 2.4% of the blackout's mean, for six trusted lines |
 
 We had guessed that the missing supports of contracted proofs were the main cost. Checking a cached proof again takes 200 to 1,200 steps. The cost was in proofs that were searched again, and in searches of a whole silent area.
+
+## The latitude for issued permits, reverted
+
+69462144 stopped protecting an issued permit whose own device is unknown. The system tests, which had not run with it, then showed its price: an opening at a silent station no longer voided such a permit, so its holder was
+not told who had preempted it, and the README's demo failed. That is behavior of 4.0.0, so we reverted it. The figures above include it. Without it, the real mass silence has a mean of 4,885 steps instead of 3,188, and a maximum
+of 214,000 instead of 198,000; no other trace of the gate changes by over 3%. Every run that showed the extra preemption had that change, which is no proof of its cause.

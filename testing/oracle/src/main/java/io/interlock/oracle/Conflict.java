@@ -32,9 +32,6 @@ final class Conflict {
 
     /** Returns whether the command is refused. An opening preempts an ISSUED permit that it endangers. */
     boolean blocksCommand() {
-        if (cannotBeDispatched()) {
-            return false;
-        }
         if (!network.isOpening(command)) {
             return endangersPermit(phase == Phase.ISSUED ? retained : current)
                     || (command.isClose()
@@ -45,14 +42,7 @@ final class Conflict {
     }
 
     boolean existsOnRetainedReadings() {
-        return !cannotBeDispatched() && endangersPermit(retained);
-    }
-
-    /** Only an opening is issued for an unknown position, so this reading has changed a section of the permit since. */
-    private boolean cannotBeDispatched() {
-        return phase == Phase.ISSUED
-                && !network.isOpening(permit)
-                && current.getReading(permit.device()).isUnknown();
+        return endangersPermit(retained);
     }
 
     private boolean endangersPermit(OracleState state) {

@@ -51,16 +51,10 @@ record Obligation(OutstandingCommand permit, SwitchMovement movement, Category c
     }
 
     /**
-     * An ISSUED permit other than an opening had a known position at its check. If that is unknown now, its sections have changed, and
-     * its dispatch is refused.
-     *
-     * <p>An opening violates a rule only if it does for every value of the unknown readings, and so never while its own
+     * An opening violates a rule only if it does for every value of the unknown readings, and so never while its own
      * position is unknown. A hold still protects one that has a retained position or is in travel.
      */
     private boolean isExempt(Facts current) {
-        if (!permit.isDispatched() && !movement.isOpening() && current.hasAnyFlag(movement.device(), Status.UNKNOWN)) {
-            return true;
-        }
         if (category.rule() == ReasonCode.TAGGED) {
             return movement.isOpening()
                     && Status.isSilent(current.withRetainedReadings(permit).getStatus(movement.device()));

@@ -37,7 +37,7 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
 
     /** The outstation repeats what is unacknowledged. The dead time, and the time until the fault, depend on the seed. */
     @ParameterizedTest
-    @EnumSource(to = "RETURN_INFORMATION")
+    @EnumSource
     void recordsEachMovementOnce(OwnerFault fault) {
         for (long seed = 1; seed <= Integer.getInteger("simulation.seedCount", 4); seed++) {
             startCluster(seed, Map.of(), OutstationBehavior.STATION_WIDE_CACHE, OutstationBehavior.LAGGING_IMAGE);
