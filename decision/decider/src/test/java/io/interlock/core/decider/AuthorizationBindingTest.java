@@ -25,9 +25,9 @@ class AuthorizationBindingTest {
 
     @Test
     void voidsThePermitsThatTheKernelNamesAndNoOthers() {
-        String permitId = interlock.requestPermit("alice", "c.ac", CLOSE).permitId();
-        interlock.advanceTime(3_000, "A");
-        CommandRequest request = createOpening("b.ab");
+        String permitId = interlock.requestPermit("alice", "Q2", CLOSE).permitId();
+        interlock.advanceSilently(3_000);
+        CommandRequest request = createOpening("coupler");
         Verdict verdict = checkRequest(request);
         Verdict faulty = new Verdict(
                 verdict.reasons(),

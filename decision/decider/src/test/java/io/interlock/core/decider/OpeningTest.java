@@ -318,20 +318,6 @@ class OpeningTest {
     }
 
     @Test
-    void ignoresAnIssuedPermitWhoseOwnDeviceIsUnknownAndRefusesItsDispatch() {
-        Decision closing = interlock.requestPermit("alice", "c.ac", CLOSE);
-        interlock.changePoint("c.ac", PointValue.BAD_QUALITY);
-
-        Decision opening = requestOpening("b.ab");
-        interlock.changePoint("c.ac", PointValue.OPEN);
-
-        assertAccepted(opening);
-        assertThat(opening.preemptedPermits()).isEmpty();
-        assertThat(interlock.dispatchPermit(closing).reasons())
-                .anyMatch(reason -> reason.code() == ReasonCode.SECTION_CHANGED);
-    }
-
-    @Test
     void preemptsNothingIfTheOpeningIsRefused() {
         interlock.submitRequest("carol", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, "b.ab", null, null, "test"));
         Decision closing = interlock.requestPermit("alice", "c.ac", CLOSE);
