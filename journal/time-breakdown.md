@@ -176,8 +176,8 @@ The host withheld 58 and 31 CPU seconds in the first and the last run. At the st
 
 ## Old (ffc960ef) against new (b4de9887)
 
-`scripts/hard-traffic large CASE --seed 6207 --warm-up 20 --duration 20`, alternately on one machine with 32 cores. There was no mismatch, and one accident, by a trip (first new faults run).
-Large faults and reclosing share one figure for the host's wait. Shares and MiB are the longest-serving leader's.
+`scripts/hard-traffic SIZE CASE --seed 6207 --warm-up 20 --duration 20`, alternately on one machine with 32 cores. There was no mismatch, and one accident, by a trip (first new large faults run).
+Cases are large unless marked. Large faults and reclosing share one figure for the host's wait. Shares and MiB are the longest-serving leader's.
 
 | Run | Host's wait, s | Limit | Answered: p50/p90/p99/maximum | Failed/undecided | Elections | State thread: computing/system/run queue, % | Disk/collector, % | Replicas' CPU s/MiB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -199,6 +199,12 @@ Large faults and reclosing share one figure for the host's wait. Shares and MiB 
 | new | 2 | 2.0 | 34/114/255/867 | 0/**124** | 0 | 27/4/39 | 29/7.6 | 389/3225 |
 | | 75 | 2.0 | 82/275/655/1883 | **941**/8 | 0 | 26/4/39 | 31/10 | 357/3223 |
 | | 1 | 1.9 | 39/173/457/1953 | **340/152** | 0 | 25/4/40 | 29/8.1 | 393/3221 |
+| Standard faults, old | 2 | 1.6 | 4.5/8.4/15/32 | 0/0 | 3 | 4/2/6 | 12/0.2 | 70/870 |
+| | 2 | 1.6 | 4.3/7.8/13/35 | 0/0 | 3 | 5/2/7 | 14/0.2 | 69/865 |
+| | 1 | 1.5 | 4.1/7.7/16/36 | 0/0 | 3 | 4/2/5 | 11/0.2 | 63/868 |
+| new | 1 | 1.4 | 4.4/8.7/16/31 | 0/0 | 3 | 4/2/6 | 30/0.2 | 72/882 |
+| | 1 | 1.4 | 4.0/7.4/15/34 | 0/0 | 3 | 4/2/6 | 29/0.1 | 68/869 |
+| | 1 | 1.4 | 4.3/8.3/17/41 | 0/0 | 3 | 4/2/6 | 12/0.2 | 75/866 |
 
 | Restoration's phases, p99 | Old | New |
 | --- | --- | --- |
@@ -210,7 +216,7 @@ Large faults and reclosing share one figure for the host's wait. Shares and MiB 
 What stands in the way:
 
 1. **Restoration:** single checks of up to 340. Searching dominates 71-82% of the slowest 1% (old: 1-77%).
-2. **Faults:** queueing dominates 43-70% of them (old: 46-70%).
+2. **Faults:** queueing dominates 43-70% of them (old: 46-70%). The standard size shows no gain; searching, `client` and replicating dominate there.
 3. **Reclosing regressed** on a quiet host; the cause is untraced. The state thread waits for a core, and the slowest requests are queued or in `client`, which includes retries.
 
 ## An hour on separate machines (025cefe, before 4.0.0)
