@@ -530,3 +530,14 @@ With the excused ones, 3,610 of 46,005 answers were late, and 409 of those never
 | `KILL_MINORITY`, `ISOLATE_LEADER`, `ONE_WAY_LEADER`, `COMBINED` | 74, 26, 1, 1; at most 454 ms |
 
 One disconnector moved under load. The harness attributes it to a trip at most 2 s before its dispatch or later, which is a documented limit.
+
+## Four checks restored
+
+The work on DNP3 had weakened four checks, as [a second reader found](checks-of-5.0.0.md#read-after-the-last-changes).
+
+| Check | What it excused | Now |
+| --- | --- | --- |
+| `COMMAND_RECORDS` | Every DNP3 RTU that operates on the select | Restored. [The gateway is fixed](bugs/false-trip-on-select.md). |
+| `ANSWER_TIME` | The wait in the DNP3 master | Restored: it counts from the operator's command. The delivery deadline still counts from the transmission, as the promise does. |
+| `LOGGED_TIMELY_EXECUTION` | A movement after any `NO_SELECT` of such a station, also the proxy's own (`INCONCLUSIVE`) | That response is gone. A movement after a negative response passes only if the simulator recorded that the RTU itself rejected the operate, between the movement's start and that response. The proxy must relay that rejection. `ANSWER_TIME` times it. |
+| `OPENING_EXCEPTION` | A suspicion that outlasted a late arrival, with either outcome allowed | The original demanded that any arrival end the suspicion, which is [a bug](bugs/proxy-22-local-operation-lifts-lock.md). Once the service has provably read the original position after the window, the suspicion must now last, and an accepted command is a violation. Otherwise it must end, as before. |

@@ -12,6 +12,9 @@ public interface CommandedStation {
 
         /** The stream reports the event as a movement, although no reply may have confirmed it. */
         void onReportedEvent(int rawValue);
+
+        /** Precedes the report of an event of the open position that may have waited to be read since {@code earliestMs}. */
+        void onQueuedOpening(long earliestMs);
     }
 
     /** Returns the value that the stream reports. */

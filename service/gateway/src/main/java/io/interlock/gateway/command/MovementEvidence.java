@@ -19,12 +19,26 @@ final class MovementEvidence {
     /** How long the event of a breaker's travel may precede the confirmation of the execute that started it. */
     private static final long MAX_CONFIRMATION_DELAY_MS = 200;
 
+    /** A breaker takes this long to open, so no protocol tells a trip within that time of a command from the command's movement. */
+    private static final long BREAKER_OPENING_TIME_MS = 50;
+
+    /** No station lets a selection time out sooner. */
+    private static final long MIN_SELECT_TIMEOUT_MS = 1_000;
+
     private final CommandedStation station;
     private final String device;
     private final int targetPosition;
     private final int originalPosition;
     private final BooleanSupplier hasReportedTarget;
     private final boolean wasFreshAtStart;
+
+    private final long startMs;
+
+    /** When the frame that operates the switch was sent. */
+    private long operateMs;
+
+    /** The earliest possible time of the first opening that had to be read from the station's queue. */
+    private @Nullable Long queuedOpeningMs;
 
     private boolean explainsMovement;
     private boolean hasPublishedTarget;
@@ -53,10 +67,12 @@ final class MovementEvidence {
         hasReportedTarget = ReportCounts.watchEachContact(
                 station.listReportCounts(device), contact -> contact.getPositionCount(isClose));
         wasFreshAtStart = station.isFresh(nowMs);
+        startMs = nowMs;
+        operateMs = nowMs;
     }
 
     boolean explainsMovement() {
-        return explainsMovement;
+        return explainsMovement && (queuedOpeningMs == null || queuedOpeningMs >= operateMs - BREAKER_OPENING_TIME_MS);
     }
 
     boolean maySelectOperate() {
@@ -69,7 +85,7 @@ final class MovementEvidence {
 
     /** Records that the execute is being sent. {@code isDirect} is true if no select preceded it. */
     void recordExecute(boolean isDirect, long nowMs) {
-
+        operateMs = nowMs;
         // Only a confirmed select or a recent poll shows that no earlier trip is still on its way.
         if (!isDirect || station.isFresh(nowMs) || station.hasOnlyCurrentEvents()) {
             evaluatePosition(nowMs);
@@ -92,6 +108,21 @@ final class MovementEvidence {
     /** Records a positive termination that cannot belong to another command. */
     void recordTermination(long nowMs) {
         terminationTimeMs = nowMs;
+    }
+
+    /** Without a termination, only a selection that ends before it can time out shows that the select has operated. */
+    void recordSelectionEnd(long nowMs) {
+        if (nowMs - startMs < MIN_SELECT_TIMEOUT_MS) {
+            terminationTimeMs = nowMs;
+            operateMs = startMs;
+        }
+    }
+
+    /** Returns true if the opening may precede the command, which had explained it until now. */
+    boolean recordQueuedOpening(long earliestMs) {
+        boolean hasExplained = explainsMovement();
+        queuedOpeningMs = queuedOpeningMs == null ? Long.valueOf(earliestMs) : queuedOpeningMs;
+        return hasExplained != explainsMovement();
     }
 
     /** Call it when the handshake has failed. A station that terminates it with success has operated on the select. */

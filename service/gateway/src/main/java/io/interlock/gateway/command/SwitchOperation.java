@@ -184,6 +184,8 @@ final class SwitchOperation implements CommandedStation.ValueListener {
             if (provesOperation) {
                 getEvidence().recordTermination(nowMs);
             }
+        } else if (response.kind() == CommandResponse.Kind.SELECTION_END) {
+            getEvidence().recordSelectionEnd(nowMs);
         } else if (!isSelect && !response.isRejection()) {
             getEvidence().recordExecuteConfirmation(phase == Phase.EXECUTING, nowMs);
             if (phase == Phase.EXECUTING) {
@@ -256,6 +258,13 @@ final class SwitchOperation implements CommandedStation.ValueListener {
     @Override
     public void onReportedEvent(int rawValue) {
         getEvidence().recordValue(rawValue);
+    }
+
+    @Override
+    public void onQueuedOpening(long earliestMs) {
+        if (isBreakerOpening() && getEvidence().recordQueuedOpening(earliestMs)) {
+            repeatStatus();
+        }
     }
 
     /** Runs until a later command for the switch starts. */

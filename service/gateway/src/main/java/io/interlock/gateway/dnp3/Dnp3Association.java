@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * fragment may be confirmed, so a gateway that must not acknowledge takes no further events.
  */
 final class Dnp3Association {
-    /** For this long after a read, a trip would still be simultaneous with a command. */
+    /** A command does not follow a read that has waited longer for its confirmation, because its events are outdated. */
     private static final long MAX_READ_AGE_NS = MILLISECONDS.toNanos(50);
 
     /** Exceeds the interval in which a waiting command asks for the window. */
@@ -79,6 +79,7 @@ final class Dnp3Association {
     private @Nullable ApplicationFragment earlyUnsolicited;
 
     private long lastProgressNs;
+    private long commandWaitStartNs;
     private long commandWaitEndNs;
     private long movementEndNs;
     private long nextTimeWriteNs;
@@ -98,6 +99,7 @@ final class Dnp3Association {
         master = new MasterAssociation(environment.random().nextInt(), channel::sendFragment);
         poller = new Dnp3Poller(connection, shared, outstation, address);
         lastProgressNs = loop.getMonotonicTimeNs();
+        commandWaitStartNs = lastProgressNs;
         commandWaitEndNs = lastProgressNs;
         movementEndNs = lastProgressNs;
         nextTimeWriteNs = lastProgressNs;
@@ -205,10 +207,11 @@ final class Dnp3Association {
 
     /**
      * Returns true if the first request of {@code command} can be sent now, and otherwise prepares that. Events arrive only when they are
-     * read, so a read precedes it: an earlier trip would otherwise count as the command's movement.
+     * read, so a read precedes it: the command's movement could otherwise not be told from an earlier trip.
      */
     boolean tryOpenWindow(Dnp3CommandChannel command) {
         long nowNs = loop.getMonotonicTimeNs();
+        commandWaitStartNs = hasWaitingCommand(nowNs) ? commandWaitStartNs : nowNs;
         commandWaitEndNs = nowNs + COMMAND_WAIT_NS;
         if (selection != null || !connection.isLineFree(this, nowNs)) {
             return false;
@@ -260,10 +263,12 @@ final class Dnp3Association {
     }
 
     private boolean hasCurrentEvents(long nowNs) {
-        return outstanding == null
-                && !needsBarrier
-                && lastKind.readsEvents()
-                && !poller.hasQueuedEvents()
+        return outstanding == null && !needsBarrier && hasReadEventsForCommand(nowNs) && !poller.hasQueuedEvents();
+    }
+
+    private boolean hasReadEventsForCommand(long nowNs) {
+        return lastKind.readsEvents()
+                && lastProgressNs - commandWaitStartNs >= 0
                 && nowNs - lastProgressNs <= MAX_READ_AGE_NS;
     }
 
@@ -273,7 +278,7 @@ final class Dnp3Association {
         }
         long idleNs = nowNs - lastProgressNs;
         return poller.isEventPollDue()
-                || (hasWaitingCommand(nowNs) && (!lastKind.readsEvents() || idleNs > MAX_READ_AGE_NS))
+                || (hasWaitingCommand(nowNs) && !hasReadEventsForCommand(nowNs))
                 || (nowNs - movementEndNs < 0 && idleNs >= MOVEMENT_POLL_INTERVAL_NS);
     }
 

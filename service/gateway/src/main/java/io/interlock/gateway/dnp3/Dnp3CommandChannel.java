@@ -147,6 +147,11 @@ final class Dnp3CommandChannel implements CommandChannel, Dnp3Channel.ResponseLi
             kind = CommandResponse.Kind.SELECT_CONFIRMATION;
         } else if (isRejection && usesDirectExecute() && !DEFINITE_REJECTIONS.contains(status)) {
             kind = CommandResponse.Kind.TERMINATION;
+        } else if (status == RelayControl.NO_SELECT
+                && !usesDirectExecute()
+                && !fragment.hasIndication(InternalIndication.DEVICE_RESTART)) {
+            // The operate has directly followed its select, with the same objects.
+            kind = CommandResponse.Kind.SELECTION_END;
         }
         if (isRejection && lastStep == Step.SELECT) {
             getAssociation().endSelection(this);

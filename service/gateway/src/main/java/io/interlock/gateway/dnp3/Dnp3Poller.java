@@ -116,7 +116,7 @@ final class Dnp3Poller {
             inputs.discardPoll();
         }
         if (connection.isAwaitingCatalog()) {
-            inputs.reportEarlyEvents(values);
+            inputs.reportEarlyEvents(values, nowNs);
         } else if (inputs.applyInputs(values, isPollReply ? schedule.getSendTimeNs() : null, nowNs)
                 && lossCause == null
                 && !isConfigurationCorrupt) {
@@ -131,6 +131,7 @@ final class Dnp3Poller {
         isEventPollDue = hasQueuedEvents && (kind != RequestKind.EVENT_POLL || fragment.objects().length > 0);
         if (!hasQueuedEvents) {
             emptyQueueNs = sendTimeNs;
+            inputs.getEventTimes().recordEmptyQueue(sendTimeNs);
         }
         if (kind == RequestKind.POLL) {
             schedule.recordReply(nowNs);

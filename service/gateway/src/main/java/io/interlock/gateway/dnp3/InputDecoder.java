@@ -41,17 +41,15 @@ public final class InputDecoder {
     }
 
     /** An outstation without a clock sends the time 0. DNP3 does not say whether a command has caused an event. */
-    static ObjectListener.EventDetails decodeDetails(InputValue input, ZoneId zone) {
+    static ObjectListener.EventDetails decodeDetails(InputValue input, ZoneId zone, EventTimeBound bound, long nowNs) {
         long localMs = input.epochMs().orElse(0);
-        if (localMs == 0) {
-            return ObjectListener.EventDetails.NONE;
-        }
-        return new ObjectListener.EventDetails(
-                LocalDateTime.ofInstant(Instant.ofEpochMilli(localMs), ZoneOffset.UTC)
+        Long timeTagMs = localMs == 0
+                ? null
+                : LocalDateTime.ofInstant(Instant.ofEpochMilli(localMs), ZoneOffset.UTC)
                         .atZone(zone)
                         .toInstant()
-                        .toEpochMilli(),
-                false);
+                        .toEpochMilli();
+        return new ObjectListener.EventDetails(timeTagMs, false, bound.computeEarliestTimeNs(timeTagMs, nowNs));
     }
 
     static long encodeTime(Instant time, ZoneId zone) {

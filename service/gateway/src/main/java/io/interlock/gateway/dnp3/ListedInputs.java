@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ListedInputs {
     private final int outstationAddress;
     private final ZoneId zone;
+    private final EventTimeBound eventTimes = new EventTimeBound();
     private final OutstationListener interpreter;
     private final Long2ObjectMap<Contact> contactsByKey = new Long2ObjectOpenHashMap<>();
     private final Map<String, StationInputs> stationsById = new LinkedHashMap<>();
@@ -83,6 +84,10 @@ final class ListedInputs {
         }
     }
 
+    EventTimeBound getEventTimes() {
+        return eventTimes;
+    }
+
     boolean hasStation(String stationId) {
         return stationsById.containsKey(stationId);
     }
@@ -135,7 +140,7 @@ final class ListedInputs {
                 needsPoll |= listener.onEvent(
                         value,
                         listener.needsEventDetails(nowNs)
-                                ? InputDecoder.decodeDetails(input, zone)
+                                ? InputDecoder.decodeDetails(input, zone, eventTimes, nowNs)
                                 : ObjectListener.EventDetails.NONE,
                         nowNs);
             } else if (pollSendTimeNs != null && contact.station.isInPoll && contact.isAwaitingReply) {
@@ -149,7 +154,7 @@ final class ListedInputs {
     }
 
     /** Passes on the events among {@code inputs}, which precede the first catalog. */
-    void reportEarlyEvents(List<InputValue> inputs) {
+    void reportEarlyEvents(List<InputValue> inputs, long nowNs) {
         for (InputValue input : inputs) {
             Contact contact = contactsByKey.get(createKey(input.kind(), input.index()));
             if (contact != null && input.isEvent()) {
@@ -158,7 +163,7 @@ final class ListedInputs {
                         contact.pointIndex,
                         contact.contactIndex,
                         InputDecoder.decodeValue(contact.point, input),
-                        InputDecoder.decodeDetails(input, zone));
+                        InputDecoder.decodeDetails(input, zone, eventTimes, nowNs));
             }
         }
     }

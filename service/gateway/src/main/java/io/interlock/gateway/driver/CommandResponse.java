@@ -11,6 +11,8 @@ public record CommandResponse(long commandKey, Kind kind, boolean isRejection, i
     public enum Kind {
         SELECT_CONFIRMATION,
         OPERATE_CONFIRMATION,
+        /** Rejects an operate because the selection that the station has just confirmed has ended, as it does if the select has operated. */
+        SELECTION_END,
         TERMINATION
     }
 }

@@ -12,9 +12,13 @@ public interface ObjectListener {
      *
      * @param timeTagMs on the station's wall clock, if the event has a valid tag
      * @param isCommanded true if a remote command has caused it
+     * @param earliestTimeNs precedes the event; null if the station sends events as they occur, so that their order shows that
      */
-    record EventDetails(@Nullable Long timeTagMs, boolean isCommanded) {
-        public static final EventDetails NONE = new EventDetails(null, false);
+    record EventDetails(
+            @Nullable Long timeTagMs,
+            boolean isCommanded,
+            @Nullable Long earliestTimeNs) {
+        public static final EventDetails NONE = new EventDetails(null, false, null);
     }
 
     void onPollStart();

@@ -84,7 +84,8 @@ final class PolledObject {
             Asdu asdu, InformationObject object, Iec104Station settings, RequestSender clock) {
         return new ObjectListener.EventDetails(
                 asdu.type().hasTimeTag() ? clock.decodeTimeTag(object.timeTag(), settings.getZone()) : null,
-                asdu.cause() == Cause.REMOTE_COMMAND);
+                asdu.cause() == Cause.REMOTE_COMMAND,
+                null);
     }
 
     boolean acceptUndatedValue(int value) {

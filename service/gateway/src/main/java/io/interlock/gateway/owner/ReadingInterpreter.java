@@ -164,6 +164,9 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         private void reportPosition(@Nullable Position position, ObjectListener.EventDetails details, long nowNs) {
             if (position != null && position != eventPosition && image.isInCatalog(index)) {
                 eventPosition = position;
+                if (listener != null && position == Position.OPEN && details.earliestTimeNs() != null) {
+                    listener.onQueuedOpening(stream.getConnection().toStationClockMs(details.earliestTimeNs()));
+                }
                 events.reportEvent(definition.id(), position, details, nowNs);
             }
         }

@@ -76,8 +76,8 @@ record AnswerTimeCheck(ClientHistory clients, Report report) {
                         && (command.hasPositiveConfirmation() || command.hasNegativeConfirmation()))
                 .map(command -> new TimedRequest(
                         command.formatRequestKey(),
-                        command.sendNs(),
-                        (command.receiveNs() - command.sendNs()) / 1e6,
+                        command.issueNs(),
+                        (command.receiveNs() - command.issueNs()) / 1e6,
                         false));
         return Stream.concat(httpRequests, scadaRequests)
                 .sorted(Comparator.comparingDouble(TimedRequest::latencyMs).reversed())

@@ -84,7 +84,15 @@ record ExecutionCheck(RunHistory run, Report report) {
         long maxDelayNs = mayHaveWaitedInStation(movement, execute.sendNs() + PROXY_DELIVERY_NS)
                 ? IEC_104_TIME_TAG_TOLERANCE_NS
                 : PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
-        return !execute.hasNegativeConfirmation() && movement.acceptedNs() <= execute.sendNs() + maxDelayNs;
+        return (!execute.hasNegativeConfirmation() || isRejectedByItsRtu(execute, movement))
+                && movement.acceptedNs() <= execute.sendNs() + maxDelayNs;
+    }
+
+    /** A DNP3 proxy relays the RTU's own response, also if that rejects the operate because the select has started {@code movement}. */
+    private boolean isRejectedByItsRtu(ScadaCommand execute, FieldHistory.Movement movement) {
+        return movement.operationId().startsWith("dnp3-")
+                && execute.sendNs() < movement.acceptedNs()
+                && run.field().hasRejectedCommand(movement.device(), movement.acceptedNs(), execute.receiveNs());
     }
 
     /** Returns whether one frame starts the drive, and a pause of the station can have delayed a frame that was sent in time. */

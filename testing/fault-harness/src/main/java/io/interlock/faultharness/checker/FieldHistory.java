@@ -22,7 +22,6 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The simulator's record: the true and reported value of each point over time, and each movement of a drive. */
 final class FieldHistory {
@@ -54,6 +53,7 @@ final class FieldHistory {
     private final List<NavigableSet<Long>> tripTimesByPoint = new ArrayList<>();
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
+    private final Map<String, NavigableSet<Long>> rejectionTimesByDevice = new HashMap<>();
     private final Set<String> dialedStations;
     private final Set<String> hiddenTravelStations;
     private final Set<String> cachingStations = new HashSet<>();
@@ -110,21 +110,14 @@ final class FieldHistory {
                 .path("stations")
                 .valueStream()
                 .filter(station -> station.hasNonNull("iec104") || station.hasNonNull("dnp3"))
-                .filter(station -> listBehaviors(station).containsAll(behaviors))
+                .filter(station -> station.path(station.hasNonNull("dnp3") ? "dnp3" : "iec104")
+                        .path("behaviors")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList()
+                        .containsAll(behaviors))
                 .map(station -> station.path("id").asText())
                 .collect(Collectors.toSet());
-    }
-
-    /** DNP3 has no termination of a command. */
-    private static List<String> listBehaviors(JsonNode station) {
-        boolean usesDnp3 = station.hasNonNull("dnp3");
-        return Stream.concat(
-                        station.path(usesDnp3 ? "dnp3" : "iec104")
-                                .path("behaviors")
-                                .valueStream()
-                                .map(JsonNode::asText),
-                        usesDnp3 ? Stream.of("NO_COMMAND_TERMINATION") : Stream.empty())
-                .toList();
     }
 
     private void addEvent(JsonNode event) {
@@ -156,6 +149,10 @@ final class FieldHistory {
             case "commandReceived" -> {
                 if (event.path("state").asText().equals("ACCEPTED")) {
                     acceptTimesNs.putIfAbsent(event.path("permitId").asText(), timeNs);
+                } else {
+                    rejectionTimesByDevice
+                            .computeIfAbsent(event.path("device").asText(), device -> new TreeSet<>())
+                            .add(timeNs);
                 }
             }
             case "commandStarted" -> {
@@ -216,6 +213,14 @@ final class FieldHistory {
 
     boolean hasAccepted(String permitId) {
         return acceptTimesNs.containsKey(permitId);
+    }
+
+    /** Returns whether the RTU itself rejected a command for {@code device} after {@code startNs}, and up to {@code endNs}. */
+    boolean hasRejectedCommand(Grid.Point device, long startNs, long endNs) {
+        Long timeNs = rejectionTimesByDevice
+                .getOrDefault(device.id(), new TreeSet<>())
+                .higher(startNs);
+        return timeNs != null && timeNs <= endNs;
     }
 
     Optional<Long> findAcceptTimeNs(String permitId) {

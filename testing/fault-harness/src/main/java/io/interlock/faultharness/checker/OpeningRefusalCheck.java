@@ -39,6 +39,7 @@ final class OpeningRefusalCheck {
     private final HandoverHistory handovers;
     private final Map<String, List<Grid.Point>> switchesByStation;
     private final Map<String, List<TimedDecision>> dispatchesByStation = new HashMap<>();
+    private final Map<Grid.Point, RecordedDecision> finalSuspicions = new HashMap<>();
 
     OpeningRefusalCheck(RunHistory run, Report report) {
         this.run = run;
@@ -54,6 +55,14 @@ final class OpeningRefusalCheck {
         describeHandovers();
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
             RecordedDecision decision = timed.decision();
+            RecordedDecision suspicion = finalSuspicions.get(decision.device());
+            if (suspicion != null) {
+                report.addCase(
+                        Promise.OPENING_EXCEPTION,
+                        !decision.isAccepted(),
+                        () -> decision + " uses the address that was suspect in " + suspicion);
+            }
+            trackSuspicion(timed);
             if (decision.isDispatched()) {
                 dispatchesByStation
                         .computeIfAbsent(decision.device().station(), station -> new ArrayList<>())
@@ -114,31 +123,64 @@ final class OpeningRefusalCheck {
     /** No station of a run requires verification, so only a wrong movement after {@code dispatch} can block an address. */
     private boolean explainsSuspicion(TimedDecision dispatch, TimedDecision refusal) {
         RecordedDecision command = dispatch.decision();
-        Grid.Point refused = refusal.decision().device();
-        // The service times a movement when it learns of it, which at a station that was not fresh can be any time
-        // later.
-        long startNs = isFresh(dispatch) ? dispatch.earliestNs() - FieldHistory.MAX_REPORT_DELAY_NS : run.startNs();
-        long endNs = Math.min(
-                refusal.latestNs(), dispatch.latestNs() + (long) (openings.computeWindowSeconds(command) * 1e9));
-        boolean hasWrongMovement = requireNonNull(switchesByStation.get(refused.station())).stream()
-                .filter(other -> !other.equals(command.device())
-                        && (other.equals(refused) || command.device().equals(refused)))
-                .anyMatch(other -> run.field().hasTrippedTo(other, command.isClose(), startNs, endNs));
-        // A later arrival of the commanded switch is a trip or a local operation, which says nothing about the address.
-        long lastArrivalNs = dispatch.latestNs()
-                + (long) (openings.computeWindowSeconds(command) * 1e9)
-                + FieldHistory.MAX_HIDDEN_TRAVEL_NS;
-        boolean hasMissedWindow = run.field()
-                .findConstantReport(command.device(), dispatch.latestNs(), lastArrivalNs)
-                .equals(Optional.of(Value.fromBoolean(!command.isClose())));
-        return hasWrongMovement
-                && !(isFresh(refusal)
-                        && !hasMissedWindow
-                        && hasConstantReport(
+        return hasWrongMovement(dispatch, refusal)
+                && (isSuspicionFinal(dispatch, refusal)
+                        || !isFresh(refusal)
+                        || !hasConstantReport(
                                 command.device(),
                                 command.isClose(),
                                 refusal.earliestNs() - FieldHistory.MAX_REPORT_DELAY_NS,
                                 refusal));
+    }
+
+    private boolean hasWrongMovement(TimedDecision dispatch, TimedDecision refusal) {
+        RecordedDecision command = dispatch.decision();
+        Grid.Point refused = refusal.decision().device();
+        // A station that was not fresh can report a movement any time later.
+        long startNs = isFresh(dispatch) ? dispatch.earliestNs() - FieldHistory.MAX_REPORT_DELAY_NS : run.startNs();
+        long endNs = Math.min(refusal.latestNs(), computeWindowEndNs(dispatch));
+        return requireNonNull(switchesByStation.get(refused.station())).stream()
+                .filter(other -> !other.equals(command.device())
+                        && (other.equals(refused) || command.device().equals(refused)))
+                .anyMatch(other -> run.field().hasTrippedTo(other, command.isClose(), startNs, endNs));
+    }
+
+    /**
+     * Returns whether the service has seen, before {@code refusal}, that {@code dispatch} did not move its switch. A later trip or local
+     * operation says nothing about the address, so from then on the suspicion must last, where it must end otherwise.
+     */
+    private boolean isSuspicionFinal(TimedDecision dispatch, TimedDecision refusal) {
+        Grid.Point device = dispatch.decision().device();
+        Value original = Value.fromBoolean(!dispatch.decision().isClose());
+        long lastDepartureNs = computeWindowEndNs(dispatch) + FieldHistory.MAX_HIDDEN_TRAVEL_NS;
+        long departureNs = run.field().listContactChangeTimesNs(device).stream()
+                .filter(timeNs -> timeNs > lastDepartureNs)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return lastDepartureNs < refusal.earliestNs()
+                && run.field()
+                        .findConstantReport(device, dispatch.latestNs(), lastDepartureNs)
+                        .equals(Optional.of(original))
+                && run.findProofOfReading(
+                                device, Set.of(original), lastDepartureNs, Math.min(departureNs, refusal.earliestNs()))
+                        .isPresent();
+    }
+
+    private long computeWindowEndNs(TimedDecision dispatch) {
+        return dispatch.latestNs() + (long) (openings.computeWindowSeconds(dispatch.decision()) * 1e9);
+    }
+
+    /** Records {@code refusal} if no arrival of a commanded switch can end the suspicion of its device. */
+    private void trackSuspicion(TimedDecision refusal) {
+        Grid.Point device = refusal.decision().device();
+        if (refusal.decision().reasonCodes().contains("ADDRESS_UNVERIFIED") && !finalSuspicions.containsKey(device)) {
+            List<TimedDecision> causes = dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
+                    .filter(dispatch -> hasWrongMovement(dispatch, refusal))
+                    .toList();
+            if (!causes.isEmpty() && causes.stream().allMatch(dispatch -> isSuspicionFinal(dispatch, refusal))) {
+                finalSuspicions.put(device, refusal.decision());
+            }
+        }
     }
 
     /** After a fault has moved a station to another connection, its SCADA can still use the previous one. */

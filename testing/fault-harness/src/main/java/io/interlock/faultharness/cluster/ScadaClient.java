@@ -54,11 +54,16 @@ public final class ScadaClient implements AutoCloseable {
 
     /** Blocks until the confirmation, or the end of the connection. */
     public ScadaCommand sendCommand(String step, String device, boolean isClose) {
-        long sendNs = System.nanoTime();
+        long issueNs = System.nanoTime();
         ScadaMaster.Responses responses = scada.sendCommand(ScadaMaster.Step.valueOf(step), device, isClose, false);
         String confirmation = responses.confirmation().join().name();
         ScadaCommand command = new ScadaCommand(
-                responses.requestHex(), step, sendNs + responses.queueTimeNs().get(), System.nanoTime(), confirmation);
+                responses.requestHex(),
+                step,
+                issueNs,
+                issueNs + responses.queueTimeNs().get(),
+                System.nanoTime(),
+                confirmation);
         recorder.addObservation(command);
         return command;
     }

@@ -37,13 +37,29 @@ class OpeningCheckTest {
 
     /** The close of A.Q0 at second 5 moves A.QC. Only an arrival of A.Q0 that the command can have caused lifts the suspicion. */
     @ParameterizedTest
-    @CsvSource({"8, OPENING_EXCEPTION", "30, OPENING_EXCEPTION", "100,"})
-    void expectsASuspicionToEndOnlyWithATimelyArrival(double arrivalTime, Promise expected) throws IOException {
+    @CsvSource({
+        "8, true, OPENING_EXCEPTION",
+        "8, false,",
+        "30, true, OPENING_EXCEPTION",
+        "30, false,",
+        "100, true,",
+        "100, false, OPENING_EXCEPTION"
+    })
+    void expectsASuspicionToEndOnlyWithATimelyArrival(double arrivalTime, boolean isRefused, Promise expected)
+            throws IOException {
+        run.closeAtStart("A.Q2");
         run.decideClose(5, "DISPATCHED", "A.Q0", "p1");
         run.reportPosition(6, "A.QC", "CLOSED");
         run.reportPosition(arrivalTime, "A.Q0", "CLOSED");
+        double suspicionTime = arrivalTime - 1;
+        run.sampleLinksAround(90, "B");
+        run.refuseOpen(suspicionTime, "A.QC", "ADDRESS_UNVERIFIED", "");
         run.sampleLinksAround(140, "B");
-        run.refuseOpen(140, "A.Q0", "ADDRESS_UNVERIFIED", "");
+        if (isRefused) {
+            run.refuseOpen(140, "A.QC", "ADDRESS_UNVERIFIED", "");
+        } else {
+            run.decideOpen(140, "PERMITTED", "A.QC", "p2");
+        }
 
         run.assertViolation(directory, expected);
     }

@@ -148,6 +148,29 @@ class RecordCheckerTest {
         assertViolation(expected);
     }
 
+    /** The select starts the drive at second 5.1, and the SCADA gets its negative response at 5.2. */
+    @ParameterizedTest
+    @CsvSource({
+        "dnp3-1, 5.15,",
+        "dnp3-1, 5.05, LOGGED_TIMELY_EXECUTION",
+        "dnp3-1, 5.3, LOGGED_TIMELY_EXECUTION",
+        "iec104-1, 5.15, LOGGED_TIMELY_EXECUTION"
+    })
+    void acceptsAMovementOnlyAfterTheRtusOwnRejection(String operationId, double rejectionTime, Promise expected)
+            throws IOException {
+        run.dispatchScadaClose(5, "A.Q0", "p1", "NEGATIVE");
+        run.startClosing(5.1, operationId, "A.Q0");
+        run.rejectCommand(rejectionTime, "A.Q0");
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4.96,", "4.94, ANSWER_TIME"})
+    void timesAScadaCommandFromItsIssue(double issueTime, Promise expected) throws IOException {
+        run.addObservation(new ScadaCommand("00", "SELECT", toNanos(issueTime), toNanos(5), toNanos(5.2), "NEGATIVE"));
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "DIRECT_EXECUTE, PAUSE_FIELD, 6, 9.5,",

@@ -122,6 +122,10 @@ final class ScriptedRecord {
         addFieldEvent(time, "commandReceived").put("permitId", operationId).put("state", "ACCEPTED");
     }
 
+    void rejectCommand(double time, String device) {
+        addFieldEvent(time, "commandReceived").put("device", device).put("state", "NOT_EXECUTED");
+    }
+
     void startClosing(double time, String operationId, String device) {
         addFieldEvent(time, "commandStarted")
                 .put("permitId", operationId)

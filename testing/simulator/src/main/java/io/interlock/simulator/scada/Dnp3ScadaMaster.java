@@ -213,18 +213,14 @@ final class Dnp3ScadaMaster extends ScadaMaster {
                             .status()
                     : RelayControl.SUCCESS;
             boolean isPositive = status == RelayControl.SUCCESS;
-            boolean mayHaveOperated = function == FunctionCode.OPERATE
-                    && status == RelayControl.NO_SELECT
-                    && pollDelayNs == SELECTION_TIMEOUT_NS
-                    && hasBehavior(OutstationBehavior.OPERATE_ON_SELECT);
-            Response negativeResponse = mayHaveOperated ? Response.INCONCLUSIVE : Response.NEGATIVE;
+
             pollDelayNs = function == FunctionCode.SELECT && isPositive ? SELECTION_TIMEOUT_NS : POLL_INTERVAL_NS;
             if (function == FunctionCode.READ) {
                 recordStationData();
                 recordInterrogationReply();
             }
             if (queued.responses() != null) {
-                queued.responses().completeBoth(isPositive ? Response.POSITIVE : negativeResponse);
+                queued.responses().completeBoth(isPositive ? Response.POSITIVE : Response.NEGATIVE);
             }
         }
 

@@ -49,8 +49,7 @@ public abstract class ScadaMaster implements AutoCloseable {
     public enum Response {
         POSITIVE,
         NEGATIVE,
-        /** A DNP3 station that operates on the select has rejected the operate. */
-        INCONCLUSIVE,
+
         DISCONNECTED
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.interlock.cli.probe.ProbeReport;
 import io.interlock.cli.probe.ProfileProbe;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.Action;
@@ -97,30 +98,57 @@ class Dnp3SimulationTest extends AbstractOwnerTest {
             cluster.runForMs(30_000);
         }
 
-        assertThat(describeMovements("A.SPARE")).hasSize(2);
-        KnownBugs.expectFailure(
-                "false-trip-on-select",
-                () -> assertThat(describeMovements("A.SPARE").getLast()).isEqualTo("OPEN PERMIT EVENT"));
+        assertThat(describeMovements("A.SPARE")).containsExactly("CLOSE PERMIT EVENT", "OPEN PERMIT EVENT");
     }
 
-    /** The breaker trips after the RTU has received the select, and before the operate. */
-    @Test
-    void tripDuringTheHandshakeOfAnOpeningIsUncommanded() {
-        dispatchOpeningOverSlowLink();
+    /** A round trip takes 100 ms. The breaker trips {@code leadMs} before the frame that operates it, and after the last read of events. */
+    @ParameterizedTest
+    @CsvSource({
+        "EXCLUSIVE_QUEUE, false, 50",
+        "EXCLUSIVE_QUEUE, true, 60",
+        "EXCLUSIVE_QUEUE, true, 150",
+        "UNSET_CLOCK, true, 60",
+        "UNTIMED_EVENTS, false, 50",
+        "UNTIMED_EVENTS, true, 60",
+        "DIRECT_EXECUTE, true, 60",
+        "OPERATE_ON_SELECT, true, 60"
+    })
+    void tripDuringTheHandshakeOfAnOpeningIsUncommanded(OutstationBehavior behavior, boolean isBusy, long leadMs) {
+        dispatchOpeningOverSlowLink(behavior, isBusy);
         long operateMs =
                 waitUntil(() -> cluster.fieldEvents.stream().anyMatch(FieldEvent.CommandReceived.class::isInstance));
-
         // The simulation is deterministic, so a second run has the operate at the same time.
-        dispatchOpeningOverSlowLink();
-        cluster.runForMs(operateMs - 50);
+        dispatchOpeningOverSlowLink(behavior, isBusy);
+        cluster.runForMs(operateMs - leadMs);
         assertThat(cluster.fieldEvents).noneMatch(FieldEvent.CommandReceived.class::isInstance);
-        cluster.moveDevice("A.SPARE", ControlMessages.Indication.OPEN);
-        cluster.runForMs(5_000);
 
-        assertThat(describeMovements("A.SPARE")).hasSize(2);
-        KnownBugs.expectFailure(
-                "trip-during-dnp3-handshake",
-                () -> assertThat(describeMovements("A.SPARE")).endsWith("OPEN UNCOMMANDED EVENT"));
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.OPEN);
+        cluster.runForMs(3_000);
+
+        assertThat(describeMovements("A.SPARE")).hasSize(2).endsWith("OPEN UNCOMMANDED EVENT");
+    }
+
+    /** At a busy station, the first read after the operate has the opening, and only time tags show that it followed the operate. */
+    @ParameterizedTest
+    @CsvSource({
+        "EXCLUSIVE_QUEUE, false, PERMIT",
+        "EXCLUSIVE_QUEUE, true, PERMIT",
+        "RELATIVE_TIMES, true, PERMIT",
+        "UNSOLICITED_EVENTS, true, PERMIT",
+        "DIRECT_EXECUTE, true, PERMIT",
+        "OPERATE_ON_SELECT, true, PERMIT",
+        "UNTIMED_EVENTS, false, PERMIT",
+        "UNTIMED_EVENTS, true, UNCOMMANDED"
+    })
+    void attributesAnOpeningOverASlowLinkIfItProvablyFollowsTheOperate(
+            OutstationBehavior behavior, boolean isBusy, Movement.Cause cause) {
+        dispatchOpeningOverSlowLink(behavior, isBusy);
+
+        cluster.runForMs(3_000);
+
+        assertThat(describeMovements("A.SPARE")).hasSize(2).endsWith("OPEN " + cause + " EVENT");
+        assertThat(cluster.log.listChanges(Movement.class).getLast().commandInDoubt() != null)
+                .isEqualTo(cause == Movement.Cause.UNCOMMANDED);
     }
 
     /** A killed owner's connection closes, whereas a paused owner's stays open. */
@@ -221,10 +249,16 @@ class Dnp3SimulationTest extends AbstractOwnerTest {
         assertThatNoException().isThrownBy(() -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, mixed));
     }
 
-    private void dispatchOpeningOverSlowLink() {
-        startDnp3Cluster(OutstationBehavior.EXCLUSIVE_QUEUE);
+    private void dispatchOpeningOverSlowLink(OutstationBehavior behavior, boolean isBusy) {
+        startDnp3Cluster(behavior);
         cluster.world.setRouteDelay((from, to) -> from.equals("A") ? MILLISECONDS.toNanos(100) : 0);
         cluster.moveDevice("A.SPARE", ControlMessages.Indication.CLOSED);
+        if (isBusy) {
+            cluster.world.startProcess("noise").schedulePeriodically(MILLISECONDS.toNanos(37), () -> {
+                cluster.moveDevice("A.PROBE", ControlMessages.Indication.INTERMEDIATE);
+                cluster.moveDevice("A.PROBE", ControlMessages.Indication.OPEN);
+            });
+        }
         cluster.runForMs(3_000);
         assertThat(submitCommand("A.SPARE", Action.OPEN, true).outcome()).isEqualTo(Outcome.DISPATCHED);
     }
