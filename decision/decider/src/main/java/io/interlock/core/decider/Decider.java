@@ -4,6 +4,7 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
@@ -25,10 +26,12 @@ import io.interlock.core.state.StateWriter;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.supervision.Supervision;
+import io.interlock.core.telemetry.PowerFilter;
 import io.interlock.core.telemetry.StreamFilter;
 import io.interlock.core.telemetry.StreamMerger;
 import io.interlock.core.telemetry.TelemetryFilter;
 import io.interlock.core.telemetry.TelemetryProgress;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +61,7 @@ public final class Decider {
     /** Null until {@link #startTerm}, or the first batch of a decider that continues a term. */
     private @Nullable TelemetryProgress telemetryProgress;
 
+    private final PowerFilter powerFilter;
     private long termStartMs;
     private long logTimeMs;
     private long wallTimeMs;
@@ -69,6 +73,7 @@ public final class Decider {
         this.term = term;
         this.archive = archive;
         this.sink = sink;
+        powerFilter = new PowerFilter(state);
         logTimeMs = state.getLogTimeMs();
         termStartMs = logTimeMs;
     }
@@ -198,6 +203,11 @@ public final class Decider {
     /** Emits the part of {@code batch} that is new and valid. Even an empty one needs an entry, whose commit renews a lease. */
     public void decideStreams(String gateway, StreamBatch batch, String catalogId) {
         emitEntry(new EntryContent.Streams(gateway, StreamFilter.filterBatch(state, batch, catalogId, logTimeMs)));
+    }
+
+    /** Emits what is new in {@code reports}, and returns the stations whose reports have an outdated layout. */
+    public IntList decidePower(String gateway, List<PowerReport> reports) {
+        return powerFilter.filterReports(gateway, reports, logTimeMs, this::decideReport);
     }
 
     private Receipt emitAnswer(EntryContent.Answer answer) {

@@ -22,6 +22,7 @@ import io.interlock.core.api.User;
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.PointChange;
@@ -39,6 +40,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.PowerPoints;
 import io.interlock.core.state.AppliedEntry;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -52,6 +54,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -308,6 +311,26 @@ public final class TestInterlock implements ArchiveLookup {
 
     public TelemetryResult sendReports(String gateway, StationReport... reports) {
         return decider.decideTelemetry(new TelemetryBatch(gateway, List.of(reports), List.of(), List.of(), false));
+    }
+
+    /** Reports the power of all stations except {@code silentStations}, 1 ms from now. {@code powersMw} has each power point; NaN is bad quality. */
+    public void reportPower(double[] powersMw, String... silentStations) {
+        advanceSilently(1);
+        decider.decidePower(
+                "g1",
+                getStationIds().stream()
+                        .filter(station -> !List.of(silentStations).contains(station))
+                        .map(station -> createPowerReport(station, powersMw, 0))
+                        .toList());
+    }
+
+    public PowerReport createPowerReport(String stationId, double[] powersMw, long ageMs) {
+        PowerPoints points = state.getModel().getPowerPoints();
+        int station = state.getModel().getStations().requireIndex(stationId);
+        int[] valuesKw = IntStream.range(points.getFirstPoint(station), points.getFirstPoint(station + 1))
+                .map(point -> PowerReport.toKilowatts(powersMw[point]))
+                .toArray();
+        return new PowerReport(stationId, points.getLayoutHash(station), nowMs - ageMs, valuesKw);
     }
 
     public Watermark createWatermark(long ageMs) {

@@ -44,6 +44,7 @@ public final class GridModel {
     private final IndexGroups nodeLoads;
     private final IndexGroups nodeCustomers;
     private final IndexGroups nodeSources;
+    private final PowerPoints powerPoints;
     private final BitSet formingSourceNodes = new BitSet();
     private final BitSet followingSourceNodes = new BitSet();
 
@@ -97,6 +98,7 @@ public final class GridModel {
                 .sources()
                 .forEach(source -> (source.gridFollowing() ? followingSourceNodes : formingSourceNodes)
                         .set(nodes.findIndex(source.node())));
+        powerPoints = new PowerPoints(this);
     }
 
     private IdIndex indexPoints() {
@@ -167,6 +169,10 @@ public final class GridModel {
 
     public IdIndex getPoints() {
         return points;
+    }
+
+    public PowerPoints getPowerPoints() {
+        return powerPoints;
     }
 
     public IdIndex getLoads() {

@@ -30,6 +30,7 @@ import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.PowerReadings;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.prover.topology.TopologyVersion;
 import io.interlock.core.state.log.ConcurrentCheck;
@@ -322,6 +323,11 @@ public final class InterlockState implements OrderContext {
     @Override
     public TopologyState getTopology() {
         return getTables().grid().getTopology();
+    }
+
+    /** Returns the active power at the model's power points. The result is valid until this view changes its version. */
+    public PowerReadings getPowerReadings() {
+        return getTables().power();
     }
 
     public List<StationLink> getStationLinks() {

@@ -14,6 +14,7 @@ import io.interlock.core.api.Sha256;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
     @JsonSubTypes.Type(value = EntryContent.GrantOwner.class, name = "grantOwner"),
     @JsonSubTypes.Type(value = EntryContent.Streams.class, name = "streams"),
+    @JsonSubTypes.Type(value = EntryContent.Power.class, name = "power"),
     @JsonSubTypes.Type(value = EntryContent.LinkProblems.class, name = "linkProblems"),
     @JsonSubTypes.Type(value = EntryContent.AlarmChanges.class, name = "alarmChanges"),
     @JsonSubTypes.Type(value = EntryContent.Setups.class, name = "setups"),
@@ -122,6 +124,21 @@ public sealed interface EntryContent {
     /** The records of {@code gateway} that the log lacks, and its valid watermarks. */
     @SinceLevel(StreamRecord.FORMAT_LEVEL)
     record Streams(String gateway, StreamBatch batch) implements EntryContent {}
+
+    /**
+     * New reports of active power. A step is the difference from the previous index of the model, starting at 0, which keeps the numbers short.
+     *
+     * @param agesMs for each of {@code stationSteps}, how long before {@code logTimeMs} the station measured all its values
+     * @param valuesKw for each of {@code pointSteps}, the value or code of a {@link PowerReport}. The other points keep theirs
+     */
+    @SinceLevel(PowerReport.FORMAT_LEVEL)
+    record Power(
+            long logTimeMs,
+            List<Integer> stationSteps,
+            List<Integer> agesMs,
+            List<Integer> pointSteps,
+            List<Integer> valuesKw)
+            implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */
     @SinceLevel(2)

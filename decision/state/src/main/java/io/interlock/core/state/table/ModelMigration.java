@@ -2,6 +2,7 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.PowerPoints;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.table.EquipmentIndex.Equipment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -37,6 +38,7 @@ public final class ModelMigration {
     private final Int2ObjectMap<Equipment> gainedEquipmentByPoint = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Equipment> lostEquipmentBySection = new Int2ObjectOpenHashMap<>();
     private final int[] previousStations;
+    private final int[] previousPowerPoints;
     private final IntList newPoints;
     private final IntList changedPoints;
     private final BitSet stationsWithNewPoints = new BitSet();
@@ -60,6 +62,8 @@ public final class ModelMigration {
                 station -> previous.getGrid()
                         .getStations()
                         .findIndex(next.getGrid().getStations().getId(station)));
+        previousPowerPoints = matchPowerPoints(
+                previous.getGrid().getPowerPoints(), next.getGrid().getPowerPoints());
         newPoints = IntImmutableList.toList(
                 IntStream.range(0, previousPoints.length).filter(point -> previousPoints[point] == IdIndex.ABSENT));
         newPoints.forEach(point -> stationsWithNewPoints.set(next.getGrid().getPointStation(point)));
@@ -91,6 +95,18 @@ public final class ModelMigration {
                 .intStream()
                 .filter(section -> equipment.streamSeriesSwitches(section).allMatch(lostEquipmentByPoint::containsKey))
                 .forEach(section -> lostEquipmentBySection.put(section, lost)));
+    }
+
+    private int[] matchPowerPoints(PowerPoints previous, PowerPoints next) {
+        return IntStream.range(0, next.size())
+                .map(point -> {
+                    int match = previous.getIds().findIndex(next.getIds().getId(point));
+                    return match != IdIndex.ABSENT
+                                    && previous.getStation(match) == previousStations[next.getStation(point)]
+                            ? match
+                            : IdIndex.ABSENT;
+                })
+                .toArray();
     }
 
     private void compareLocations(GridModel model, PointLocations locations) {
@@ -220,6 +236,11 @@ public final class ModelMigration {
     /** Returns the station of the previous model with the same id, or {@link IdIndex#ABSENT}. */
     int getPreviousStation(int station) {
         return previousStations[station];
+    }
+
+    /** Returns the power point of the previous model with the same id and station, or {@link IdIndex#ABSENT}. */
+    int getPreviousPowerPoint(int point) {
+        return previousPowerPoints[point];
     }
 
     boolean hasNewPoints(int station) {

@@ -19,7 +19,8 @@ public record NetworkTables(
         PermitTable permits,
         TagTable tags,
         TimedTable<SensorOutage> outages,
-        RecloseWindows recloseWindows) {
+        RecloseWindows recloseWindows,
+        PowerTable power) {
     /**
      * The stored form. Lists without ids follow the indices of {@code model}.
      *
@@ -38,13 +39,20 @@ public record NetworkTables(
             @SinceLevel(2) List<RetainedReading> retainedReadings,
             @SinceLevel(value = 4, omittable = true) List<RecentTrips.Trip> recentTrips,
             @SinceLevel(5) List<RecloseWindows.Window> recloseWindows,
-            @SinceLevel(5) List<RecentMovements.Window> recentMovements) {}
+            @SinceLevel(5) List<RecentMovements.Window> recentMovements,
+            @SinceLevel(5) PowerTable.@Nullable Snapshot power) {}
 
     public static NetworkTables createEmpty(CompiledModel model) {
         VersionedTopology grid =
                 new VersionedTopology(model, new long[model.getGrid().getSectionCount()]);
         return assembleTables(
-                grid, StationTable.createEmpty(grid), new PermitTable(grid), new TagTable(grid), List.of(), List.of());
+                grid,
+                StationTable.createEmpty(grid),
+                new PermitTable(grid),
+                new TagTable(grid),
+                List.of(),
+                List.of(),
+                null);
     }
 
     public static NetworkTables fromSnapshot(Snapshot snapshot, CompiledModel model, long logTimeMs) {
@@ -60,7 +68,8 @@ public record NetworkTables(
         grid.getRecentMovements().storeWindows(snapshot.recentMovements(), grid.getTopology());
         TagTable tags = new TagTable(grid);
         snapshot.tags().forEach(tags::storeTag);
-        return assembleTables(grid, stations, permits, tags, snapshot.outages(), snapshot.recloseWindows());
+        return assembleTables(
+                grid, stations, permits, tags, snapshot.outages(), snapshot.recloseWindows(), snapshot.power());
     }
 
     private static NetworkTables assembleTables(
@@ -69,14 +78,16 @@ public record NetworkTables(
             PermitTable permits,
             TagTable tags,
             List<SensorOutage> outages,
-            List<RecloseWindows.Window> recloseWindows) {
+            List<RecloseWindows.Window> recloseWindows,
+            PowerTable.@Nullable Snapshot power) {
         NetworkTables tables = new NetworkTables(
                 grid,
                 stations,
                 permits,
                 tags,
                 new TimedTable<>(SensorOutage::sensor, SensorOutage::expiresAtLogTimeMs),
-                new RecloseWindows(grid, recloseWindows));
+                new RecloseWindows(grid, recloseWindows),
+                new PowerTable(grid.getModel(), stations, power));
 
         outages.forEach(outage -> tables.storeOutage(outage.sensor(), outage));
         return tables;
@@ -95,7 +106,8 @@ public record NetworkTables(
                 grid.listRetainedReadings(minCheckVersion),
                 grid.getTopology().getRecentTrips().listTrips(),
                 recloseWindows.getWindows(),
-                grid.getRecentMovements().getWindows());
+                grid.getRecentMovements().getWindows(),
+                power.createSnapshot());
     }
 
     /** Returns an immutable copy in constant time, which supports only {@link #openVersion}. */
@@ -109,13 +121,15 @@ public record NetworkTables(
     }
 
     private NetworkTables copyOnto(VersionedTopology gridCopy) {
+        StationTable stationsCopy = stations.copy(gridCopy);
         return new NetworkTables(
                 gridCopy,
-                stations.copy(gridCopy),
+                stationsCopy,
                 permits.copy(gridCopy),
                 tags.copy(gridCopy),
                 outages.copy(),
-                recloseWindows.copy(gridCopy));
+                recloseWindows.copy(gridCopy),
+                power.copy(stationsCopy));
     }
 
     /** Returns a usable copy of this published version, to replace {@code predecessor}, which stays usable. */
@@ -151,6 +165,7 @@ public record NetworkTables(
     public void applyRestore(Transaction transaction) {
         permits.applyRestore(transaction);
         stations.resetStreams(transaction);
+        power.expireValues();
     }
 
     public void applyUpgrade(Transaction transaction) {
@@ -166,6 +181,7 @@ public record NetworkTables(
 
     public boolean isTimerDue(long logTimeMs) {
         return stations.isTimerDue(logTimeMs)
+                || power.isTimerDue(logTimeMs)
                 || permits.isTimerDue(logTimeMs)
                 || outages.isTimerDue(logTimeMs)
                 || recloseWindows.isTimerDue(logTimeMs)
@@ -175,6 +191,7 @@ public record NetworkTables(
     /** Fires the timers that are due at the transaction's time, and ends the outages due by {@code outageLimitMs}. */
     public void fireTimers(long outageLimitMs, Transaction transaction) {
         stations.fireTimers(transaction);
+        power.fireTimers(transaction.getLogTimeMs());
         permits.fireTimers(transaction);
         recloseWindows.fireTimers(transaction);
         grid.getRecentMovements().fireTimers(transaction.getLogTimeMs(), grid.getTopology());

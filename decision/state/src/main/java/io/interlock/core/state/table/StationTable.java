@@ -269,6 +269,10 @@ public final class StationTable {
         }
     }
 
+    boolean isFresh(int station) {
+        return getStatus(station) == Status.FRESH;
+    }
+
     private Status getStatus(int station) {
         return Objects.requireNonNull(statuses.get(station));
     }

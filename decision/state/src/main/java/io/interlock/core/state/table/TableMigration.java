@@ -67,10 +67,11 @@ public record TableMigration(
                         transaction.getLogTimeMs(),
                         next.grid().getTopology());
         RecloseWindows windows = current.recloseWindows().migrateWindows(next.grid(), models);
+        PowerTable power = current.power().migrateValues(next.grid().getModel(), stations, models);
         return new TableMigration(
                 models,
                 current,
-                new NetworkTables(next.grid(), stations, next.permits(), next.tags(), next.outages(), windows),
+                new NetworkTables(next.grid(), stations, next.permits(), next.tags(), next.outages(), windows, power),
                 voidedDevices);
     }
 
