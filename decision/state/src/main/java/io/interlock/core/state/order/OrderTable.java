@@ -127,6 +127,10 @@ public final class OrderTable {
         return mark != null ? mark : new SwitchMark(device);
     }
 
+    boolean hasMarksOrSteps() {
+        return !marks.isEmpty() || !stepIndices.isEmpty();
+    }
+
     /** Returns, by the id of each started order, the ascending indices of its steps on {@code device}. */
     public Map<String, IntList> getStepIndices(String device) {
         return getSortedStepIndices(device);

@@ -87,7 +87,9 @@ public final class OrderTracker {
                 applyRelease(release, releaseRequest.justification());
             }
         }
-        transaction.getMovements().forEach(this::applyMovement);
+        if (table.hasMarksOrSteps()) {
+            transaction.getMovements().forEach(this::applyMovement);
+        }
         if (isModelChanged) {
             table.getMarks().stream()
                     .filter(mark -> OrderRules.findSwitch(state, mark.device()) == IdIndex.ABSENT)

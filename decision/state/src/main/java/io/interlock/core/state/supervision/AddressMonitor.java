@@ -177,8 +177,13 @@ final class AddressMonitor {
     Movement.Cause trackArrival(
             int device, Action action, boolean hasPermit, boolean mayBeOutdated, long earliestDepartureMs) {
         ModelDefinition.Switch definition = model.getSwitch(device);
-        trackDeparture(device, !hasPermit);
         AddressEvidence evidence = supervision.evidence.get(definition.station());
+        Movement.Cause defaultCause = hasPermit ? Movement.Cause.PERMIT : Movement.Cause.UNCOMMANDED;
+        if (!supervision.commands.containsKey(definition.station())
+                && (evidence == null || evidence.suspicions().isEmpty())) {
+            return defaultCause;
+        }
+        trackDeparture(device, !hasPermit);
         if (!hasPermit
                 && countsOnlyArrivals()
                 && (!getCommands(definition.station()).isEmpty()
@@ -224,7 +229,7 @@ final class AddressMonitor {
                 && commands.getFirst().relayed()) {
             return Movement.Cause.RELAYED_COMMAND;
         }
-        return hasPermit ? Movement.Cause.PERMIT : Movement.Cause.UNCOMMANDED;
+        return defaultCause;
     }
 
     /** Returns whether the arrival of the commanded switch withdraws {@code suspicion}. A later local operation says nothing about the address. */

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -18,6 +20,9 @@ import org.pcollections.TreePMap;
 public final class AlarmTable {
 
     private PSortedMap<Key, Alarm> alarms;
+
+    /** The same alarms. Each trip looks up two, and comparing station ids would miss the cache at every level of the tree. */
+    private PMap<Key, Alarm> hashedAlarms;
 
     private record Key(AlarmCode code, String station) implements Comparable<Key> {
         @Override
@@ -27,16 +32,17 @@ public final class AlarmTable {
     }
 
     AlarmTable(List<Alarm> listed) {
-        this(TreePMap.empty());
+        this(TreePMap.empty(), HashTreePMap.empty());
         listed.forEach(this::storeAlarm);
     }
 
-    private AlarmTable(PSortedMap<Key, Alarm> alarms) {
+    private AlarmTable(PSortedMap<Key, Alarm> alarms, PMap<Key, Alarm> hashedAlarms) {
+        this.hashedAlarms = hashedAlarms;
         this.alarms = alarms;
     }
 
     AlarmTable copy() {
-        return new AlarmTable(alarms);
+        return new AlarmTable(alarms, hashedAlarms);
     }
 
     /** Returns the active alarms and the unacknowledged ones that have returned to normal, ordered by code and station. */
@@ -53,7 +59,7 @@ public final class AlarmTable {
 
     /** Returns null unless the alarm is active. */
     public @Nullable Alarm findAlarm(AlarmCode code, String station) {
-        Alarm alarm = alarms.get(new Key(code, station));
+        Alarm alarm = hashedAlarms.get(new Key(code, station));
         return alarm != null && alarm.state() == Alarm.State.ACTIVE ? alarm : null;
     }
 
@@ -92,5 +98,6 @@ public final class AlarmTable {
     private void storeAlarm(Alarm alarm) {
         Key key = new Key(alarm.code(), alarm.station());
         alarms = alarm.isListed() ? alarms.plus(key, alarm) : alarms.minus(key);
+        hashedAlarms = alarm.isListed() ? hashedAlarms.plus(key, alarm) : hashedAlarms.minus(key);
     }
 }

@@ -22,6 +22,8 @@ import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ReportedChange;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ final class MovementTracker {
     private final Transaction transaction;
     private final AddressMonitor addresses;
     private final MovementLimits limits;
+    private final IntList trippedBreakers = new IntArrayList();
     /** By device. These have already left the permit table. */
     private final Map<String, Permit> completedPermits = new HashMap<>();
 
@@ -55,7 +58,8 @@ final class MovementTracker {
         limits = new MovementLimits(supervision, model, transaction.getLogTimeMs());
     }
 
-    void trackTransaction() {
+    /** Returns the breakers that may have tripped, once for each such movement. */
+    IntList trackTransaction() {
         for (Event event : List.copyOf(transaction.getEvents())) {
             if (event.resource() instanceof Permit permit) {
                 trackPermit(permit);
@@ -73,6 +77,7 @@ final class MovementTracker {
                             && transaction.getFormatLevel() >= OpenSwitches.RESTORE_LEVEL);
         }
         addresses.checkMovements();
+        return trippedBreakers;
     }
 
     private void trackPermit(Permit permit) {
@@ -187,7 +192,11 @@ final class MovementTracker {
         Movement.Cause cause = addresses.trackArrival(
                 device, action, permit != null, mayBeOutdated, getEarliestDepartureMs(change, history));
         boolean keepsOmittedTimes = transaction.getFormatLevel() >= MovementLimits.OMITTED_TIMES_LEVEL;
-        Permit possible = isPossibleTrip(model.getSwitchKind(device), action, cause) ? change.possiblePermit() : null;
+        boolean mayHaveTripped = isPossibleTrip(model.getSwitchKind(device), action, cause);
+        if (mayHaveTripped) {
+            trippedBreakers.add(device);
+        }
+        Permit possible = mayHaveTripped ? change.possiblePermit() : null;
         Movement.CommandInDoubt doubt =
                 possible == null ? null : new Movement.CommandInDoubt(possible.id(), possible.holder());
         Movement movement = new Movement(
@@ -207,7 +216,7 @@ final class MovementTracker {
                 source);
         transaction.addMovement(movement);
         trackAutoReclose(device, movement);
-        boolean isTrip = !isFoundAfterRestore && isPossibleTrip(model.getSwitchKind(device), action, cause);
+        boolean isTrip = !isFoundAfterRestore && mayHaveTripped;
         boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {
             boolean isChattering = !isWithinLimits || history.omittedCount() > 0;

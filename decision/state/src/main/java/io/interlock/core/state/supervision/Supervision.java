@@ -26,6 +26,7 @@ import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.RecloseWindows;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.Transaction;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -366,9 +367,9 @@ public final class Supervision {
         }
         if (!transaction.getEvents().isEmpty()
                 || !transaction.getReportedChanges().isEmpty()) {
-            new MovementTracker(this, tables, transaction).trackTransaction();
+            IntList trippedBreakers = new MovementTracker(this, tables, transaction).trackTransaction();
             if (transaction.getFormatLevel() >= RECENT_TRIPS_LEVEL) {
-                addRecentTrips(tables, transaction);
+                trippedBreakers.forEach(breaker -> addRecentTrip(breaker, tables, transaction));
             }
         }
         if (transaction.getFormatLevel() < RecloseWindows.FORMAT_LEVEL) {
@@ -439,18 +440,9 @@ public final class Supervision {
         }
     }
 
-    private static void addRecentTrips(NetworkTables tables, Transaction transaction) {
-        GridModel model = tables.grid().getModel();
-        for (Movement movement : transaction.getMovements()) {
-            int device = model.getPoints().requireIndex(movement.device());
-            if (MovementTracker.isPossibleTrip(model.getSwitchKind(device), movement.action(), movement.cause())) {
-                tables.grid()
-                        .getTopology()
-                        .getRecentTrips()
-                        .addTrip(new RecentTrips.Trip(device, transaction.getVersion()));
-                tables.recloseWindows().startWindow(device, transaction);
-                transaction.markPossibleTrip();
-            }
-        }
+    private static void addRecentTrip(int breaker, NetworkTables tables, Transaction transaction) {
+        tables.grid().getTopology().getRecentTrips().addTrip(new RecentTrips.Trip(breaker, transaction.getVersion()));
+        tables.recloseWindows().startWindow(breaker, transaction);
+        transaction.markPossibleTrip();
     }
 }

@@ -39,6 +39,9 @@ final class MovementAttributor {
         List<ReportedChange> changes = transaction.getReportedChanges();
         for (; nextChangeIndex < changes.size(); nextChangeIndex++) {
             ReportedChange change = changes.get(nextChangeIndex);
+            if (tables.permits().getPermitsInField(change.point()).isEmpty()) {
+                continue;
+            }
             trackTravel(change);
             Permit permit = consumeAttribution(change, report);
             if (permit != null) {
