@@ -53,6 +53,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Reads without a quorum](last-known-state.md)
 - [A leader that is slow but never silent](slow-leader.md)
 - [The successor's first seconds under load](takeover-under-load.md)
+- [Reserve capacity of a replica with 8 cores](reserve-capacity.md)
 - [Model import](model-import.md)
 - [Mutation testing of the kernel](mutation.md)
 - [The network diagram](network-diagram.md)

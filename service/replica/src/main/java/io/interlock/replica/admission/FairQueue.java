@@ -22,9 +22,13 @@ public final class FairQueue<T> {
     /** The turns that a user may take in advance, for each level of priority. */
     static final int ADVANCE_TURNS = 8;
 
+    /** A user with more urgent items of one priority takes no turn in advance. Each new arrival would otherwise wait for 16 of them. */
+    static final int MAX_ADVANCING_ITEMS = 32;
+
     private static final int PRIORITY_COUNT = RequestPriority.values().length;
 
     private final int capacity;
+    private final int maxAdvancingCount;
 
     /** In the order of their last turn. It keeps a user without items until the others have had as many turns. */
     private final LinkedHashMap<String, UserQueue<T>> queueByUser = new LinkedHashMap<>();
@@ -49,7 +53,17 @@ public final class FairQueue<T> {
     }
 
     public FairQueue(int capacity) {
+        this(capacity, MAX_ADVANCING_ITEMS);
+    }
+
+    private FairQueue(int capacity, int maxAdvancingCount) {
         this.capacity = capacity;
+        this.maxAdvancingCount = maxAdvancingCount;
+    }
+
+    /** Returns a queue in which priorities only order the items of each user. Its caller must bound it. */
+    public static <T> FairQueue<T> createRoundRobin() {
+        return new FairQueue<>(Integer.MAX_VALUE, 0);
     }
 
     /** Adds {@code item} and returns the evicted item, which may be {@code item} itself, or null. */
@@ -84,7 +98,9 @@ public final class FairQueue<T> {
             if (queue.size == 0 && queue.nextRound == round) {
                 entries.remove();
             } else if (queue.size > 0 && isEligible.test(entry.getKey())) {
-                long rank = queue.nextRound - (long) ADVANCE_TURNS * queue.findHighestPriority();
+                int priority = queue.findHighestPriority();
+                boolean isFlood = queue.itemsByPriority.get(priority).size() > maxAdvancingCount;
+                long rank = queue.nextRound - (isFlood ? 0 : (long) ADVANCE_TURNS * priority);
                 minRound = Math.min(minRound, queue.nextRound);
                 if (rank < minRank) {
                     minRank = rank;
@@ -130,6 +146,11 @@ public final class FairQueue<T> {
 
     public int getSize() {
         return size;
+    }
+
+    public int countItems(String user) {
+        UserQueue<T> queue = queueByUser.get(user);
+        return queue == null ? 0 : queue.size;
     }
 
     public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.interlock.replica.sequencer;
 
+import io.interlock.replica.admission.FairQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,50 +19,71 @@ final class CheckQueue {
     /** One in this many workers is reserved for short checks. */
     private static final int WORKERS_PER_RESERVED_WORKER = 3;
 
+    /** Of the workers without a limit, one user leaves one in this many to the long checks of the others. */
+    private static final int UNLIMITED_WORKERS_PER_SPARE_WORKER = 4;
+
     private final int workerCount;
     private final int maxUnlimitedCount;
-    private final List<CheckTask> waitingTasks = new ArrayList<>();
+    private final int maxUnlimitedCountPerUser;
+    private final List<CheckTask> longTasks = new ArrayList<>();
     private final List<CheckTask> runningTasks = new ArrayList<>();
+    private FairQueue<CheckTask> shortTasks = FairQueue.createRoundRobin();
 
     /** The users with the fewest running checks come first, so that a burst delays no one else. Then urgent requests, then the oldest. */
-    private final Comparator<CheckTask> order = Comparator.<CheckTask>comparingInt(
-                    task -> countTasks(runningTasks, other -> other.getUser().equals(task.getUser())))
+    private final Comparator<CheckTask> longTaskOrder = Comparator.<CheckTask>comparingInt(
+                    task -> countRunningTasks(other -> other.getUser().equals(task.getUser())))
             .thenComparing(task -> task.request.priority(), Comparator.reverseOrder());
 
     CheckQueue(int workerCount) {
         this.workerCount = workerCount;
         maxUnlimitedCount = Math.max(1, workerCount - Math.max(1, workerCount / WORKERS_PER_RESERVED_WORKER));
+        maxUnlimitedCountPerUser = maxUnlimitedCount - maxUnlimitedCount / UNLIMITED_WORKERS_PER_SPARE_WORKER;
     }
 
     synchronized int countWaitingTasks(boolean isLong) {
-        return countTasks(waitingTasks, task -> task.isLong == isLong);
+        return isLong ? longTasks.size() : shortTasks.getSize();
+    }
+
+    synchronized int countWaitingShortTasks(String user) {
+        return shortTasks.countItems(user);
     }
 
     synchronized void addTask(CheckTask task) {
-        waitingTasks.add(task);
+        if (task.isLong) {
+            longTasks.add(task);
+        } else {
+            var unused = shortTasks.add(task.getUser(), task.request.priority(), task);
+        }
     }
 
     /**
-     * Removes and returns the newest, least urgent long task of the user with the most that wait, to make room for one of {@code user}.
-     * Returns null unless that leaves the other user at least as many.
+     * Removes and returns the newest, least urgent long task of the user with the most that wait, to make room for {@code newTask}.
+     * Returns null unless that leaves the other user at least as many. Only an urgent task evicts an urgent one.
      */
-    synchronized @Nullable CheckTask evictLongTaskFor(String user) {
-        Map<String, List<CheckTask>> tasksByUser = waitingTasks.stream()
-                .filter(task -> task.isLong && !task.isTag())
+    synchronized @Nullable CheckTask evictLongTaskFor(CheckTask newTask) {
+        Map<String, List<CheckTask>> tasksByUser = longTasks.stream()
+                .filter(task -> !task.isTag() && (newTask.isUrgent() || !task.isUrgent()))
                 .collect(Collectors.groupingBy(CheckTask::getUser, LinkedHashMap::new, Collectors.toList()));
         List<CheckTask> longest = tasksByUser.values().stream()
                 .max(Comparator.comparingInt(List::size))
                 .orElse(List.of());
-        if (longest.size() < tasksByUser.getOrDefault(user, List.of()).size() + 2) {
+        if (longest.size()
+                < tasksByUser.getOrDefault(newTask.getUser(), List.of()).size() + 2) {
             return null;
         }
         CheckTask evicted = Collections.min(longest.reversed(), Comparator.comparing(task -> task.request.priority()));
-        waitingTasks.remove(evicted);
+        longTasks.remove(evicted);
         return evicted;
     }
 
+    /** Returns whether a long task of {@code user} waits. */
+    synchronized boolean hasLongTask(String user) {
+        return longTasks.stream().anyMatch(task -> task.getUser().equals(user));
+    }
+
     synchronized void clearWaitingTasks() {
-        waitingTasks.clear();
+        longTasks.clear();
+        shortTasks = FairQueue.createRoundRobin();
     }
 
     synchronized void removeRunningTask(CheckTask task) {
@@ -70,26 +92,37 @@ final class CheckQueue {
 
     /** Returns the task to start, with its {@link CheckTask#isLimited} set, or null. A long one takes the first worker that it may use. */
     synchronized @Nullable CheckTask takeNextTask() {
-        if (waitingTasks.isEmpty() || runningTasks.size() == workerCount) {
+        if (runningTasks.size() == workerCount) {
             return null;
         }
-        boolean isLimited = countTasks(runningTasks, task -> !task.isLimited) == maxUnlimitedCount;
-        boolean isLong = !isLimited && countWaitingTasks(true) > 0;
-        CheckTask next = waitingTasks.stream()
-                .filter(task -> task.isLong == isLong)
-                .min(order)
-                .orElse(null);
+        CheckTask next = longTasks.isEmpty()
+                ? null
+                : longTasks.stream()
+                        .filter(this::canRunWithoutLimit)
+                        .min(longTaskOrder)
+                        .orElse(null);
+        if (next == null) {
+            next = shortTasks.poll();
+        } else {
+            longTasks.remove(next);
+        }
         if (next != null) {
-            next.isLimited = isLimited;
-            waitingTasks.remove(next);
+            next.isLimited = !canRunWithoutLimit(next);
             runningTasks.add(next);
         }
         return next;
     }
 
-    private static int countTasks(List<CheckTask> tasks, Predicate<CheckTask> filter) {
+    private boolean canRunWithoutLimit(CheckTask task) {
+        return countRunningTasks(other -> !other.isLimited) < maxUnlimitedCount
+                && countRunningTasks(
+                                other -> !other.isLimited && other.getUser().equals(task.getUser()))
+                        < maxUnlimitedCountPerUser;
+    }
+
+    private int countRunningTasks(Predicate<CheckTask> filter) {
         int count = 0;
-        for (CheckTask task : tasks) {
+        for (CheckTask task : runningTasks) {
             count += filter.test(task) ? 1 : 0;
         }
         return count;

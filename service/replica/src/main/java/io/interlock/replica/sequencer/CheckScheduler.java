@@ -50,12 +50,15 @@ final class CheckScheduler {
     private static final int MAX_REPETITION_COUNT = 3;
 
     /** Enough to keep the workers busy while the state thread applies telemetry. The rest waits in the fair queue. */
-    private static final int WAITING_CHECKS_PER_WORKER = 3;
+    private static final int WAITING_CHECKS_PER_WORKER = 6;
+
+    /** A burst leaves the other half to the users who then arrive. */
+    private static final int WAITING_CHECKS_PER_WORKER_AND_USER = WAITING_CHECKS_PER_WORKER / 2;
 
     /** Beyond this backlog, a long check would reach its timeout. */
     private static final int MAX_WAITING_LONG_CHECKS = 16;
 
-    /** About half a second of work for each worker. */
+    /** About half a second of work for each worker. It also applies to the first long check of each user, which passes a burst. */
     private static final int MAX_WAITING_LONG_CHECKS_IF_URGENT = 64;
 
     /** A user's further requests stay in the sequencer's queue, whose limits then apply. */
@@ -119,7 +122,8 @@ final class CheckScheduler {
     }
 
     boolean acceptsUser(String user) {
-        return waiterCountByUser.getOrDefault(user, 0) < MAX_WAITERS_PER_USER;
+        return waiterCountByUser.getOrDefault(user, 0) < MAX_WAITERS_PER_USER
+                && queue.countWaitingShortTasks(user) < WAITING_CHECKS_PER_WORKER_AND_USER * workers.getWorkerCount();
     }
 
     /** Checks {@code request}, which commands {@code device}, after the other requests for that device. */
@@ -234,10 +238,10 @@ final class CheckScheduler {
         context.metrics().hardRequests().increment();
         boolean isFull = !task.isTag()
                 && queue.countWaitingTasks(true)
-                        >= (task.request.priority().isUrgent()
+                        >= (task.isUrgent() || !queue.hasLongTask(task.getUser())
                                 ? MAX_WAITING_LONG_CHECKS_IF_URGENT
                                 : MAX_WAITING_LONG_CHECKS);
-        CheckTask shedTask = isFull ? requireNonNullElse(queue.evictLongTaskFor(task.getUser()), task) : null;
+        CheckTask shedTask = isFull ? requireNonNullElse(queue.evictLongTaskFor(task), task) : null;
         if (shedTask != null) {
             handler.shedRequest(
                     shedTask.request, "The request needs a long search, and all workers of the leader are busy");

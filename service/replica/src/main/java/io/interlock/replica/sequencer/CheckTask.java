@@ -41,6 +41,10 @@ final class CheckTask {
         return device.equals(NO_DEVICE);
     }
 
+    boolean isUrgent() {
+        return request.priority().isUrgent();
+    }
+
     String getUser() {
         return request.submission().user();
     }

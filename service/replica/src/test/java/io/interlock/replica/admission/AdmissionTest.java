@@ -40,13 +40,25 @@ class AdmissionTest {
     }
 
     @Test
+    void backlogOfUrgentItemsTakesNoTurnInAdvance() {
+        FairQueue<String> queue = new FairQueue<>(1_000);
+        IntStream.range(0, 2 * FairQueue.MAX_ADVANCING_ITEMS).forEach(index -> queue.add("alice", IMMEDIATE, "burst"));
+        queue.poll();
+        queue.add("bob", NORMAL, "normal");
+
+        assertThat(queue.poll()).isEqualTo("normal");
+    }
+
+    @Test
     void floodOfUrgentItemsGetsOnlyTheShareOfItsUser() {
         FairQueue<String> queue = new FairQueue<>(1_000);
         IntStream.range(0, 200).forEach(index -> queue.add("bob", NORMAL, "normal"));
         int floodCount = 0;
-        // The flooder has no backlog while it is served first.
+        // The flooder never has the backlog that would end its turns in advance.
         for (int turn = 0; turn < 200; turn++) {
-            queue.add("alice", IMMEDIATE, "flood");
+            if (queue.countItems("alice") == 0) {
+                queue.add("alice", IMMEDIATE, "flood");
+            }
             floodCount += "flood".equals(queue.poll()) ? 1 : 0;
         }
 
