@@ -13,6 +13,7 @@
     <module>decision/kernel</module>
     <module>decision/prover</module>
     <module>decision/explain</module>
+    <module>decision/loading</module>
     <module>decision/state</module>
     <module>decision/telemetry</module>
     <module>decision/decider</module>
@@ -50,6 +51,7 @@
     <!-- Records carry primitive arrays and enums index arrays by design, so those two checks are off. -->
     <errorprone.options>-XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
     <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
+    <ejml.version>0.46.1</ejml.version>
     <powsybl.version>7.5.1</powsybl.version>
     <!-- Modules whose tests take minutes set 0.125C, which is one test process for each eight cores. -->
     <forkCount>1</forkCount>

@@ -27,6 +27,18 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-loading</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-loading</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-model</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

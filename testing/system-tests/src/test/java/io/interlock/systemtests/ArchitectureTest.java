@@ -47,6 +47,7 @@ class ArchitectureTest {
                         "org.jspecify..",
                         "com.fasterxml.jackson.annotation",
                         "org.pcollections..",
+                        "org.ejml..",
                         "it.unimi.dsi.fastutil..")
                 .check(CLASSES);
     }
@@ -140,6 +141,7 @@ class ArchitectureTest {
         "io.microraft.., io.interlock.replication.raft",
         "org.rocksdb.., io.interlock.archive.store",
         "com.powsybl.., io.interlock.modelimport..",
+        "org.ejml.., io.interlock.core.loading",
         "picocli.., io.interlock.cli.."
     })
     void libraryStaysBehindItsModule(String libraryPackage, String ownerPackage) {

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Nodes are sorted by station. A <em>section</em> is a maximal set of nodes joined by lines alone.
  */
 public final class GridModel {
+    final Map<ModelMemo<?>, Object> memoSlots = new ConcurrentHashMap<>();
+
     private final ModelDefinition definition;
     private final IdIndex stations;
     private final IdIndex nodes;

@@ -42,7 +42,7 @@ public final class IdIndex {
         }
     }
 
-    static String getDisplayName(String id, @Nullable String name) {
+    public static String getDisplayName(String id, @Nullable String name) {
         return name == null || name.isBlank() ? id : name;
     }
 

@@ -103,6 +103,27 @@ public final class TestNetworkBuilder {
         return addNodes(node);
     }
 
+    public TestNetworkBuilder addRatedLine(
+            String id, String node1, String node2, double reactanceOhm, double ratingMw) {
+        builder.addLine(new Branch(id, null, List.of(node1, node2), reactanceOhm, ratingMw, null));
+        return addNodes(node1, node2);
+    }
+
+    public TestNetworkBuilder addRatedTransformer(String id, List<String> ends, List<ModelDefinition.BranchEnd> legs) {
+        builder.addTransformer(new Branch(id, null, ends, null, null, legs));
+        return addNodes(ends.toArray(String[]::new));
+    }
+
+    public TestNetworkBuilder addRatedSource(String id, String node, double maxPowerMw) {
+        builder.addSource(new Source(id, null, node, null, false, maxPowerMw));
+        return addNodes(node);
+    }
+
+    public TestNetworkBuilder addRatedLoad(String id, String node, double activePowerMw) {
+        builder.addLoad(new Load(id, null, node, false, activePowerMw, null));
+        return addNodes(node);
+    }
+
     public TestNetworkBuilder addSensor(String id, String node) {
         builder.addSensor(new VoltageSensor(id, null, node));
         return addNodes(node);

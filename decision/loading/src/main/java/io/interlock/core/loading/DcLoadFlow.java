@@ -1,0 +1,159 @@
+package io.interlock.core.loading;
+
+import static io.interlock.core.model.IdIndex.ABSENT;
+
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.PowerReadings;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * The flows of one state, from which those of a {@link Scenario} follow by a DC load flow of the change. An unknown switch
+ * counts as closed. A load that gains a supply draws its {@code activePowerMw}, and the grid-forming sources of an island share
+ * any change of its balance in proportion to {@code maxPowerMw}. An instance belongs to the thread of its {@link NetworkState}.
+ */
+public final class DcLoadFlow {
+    final FlowNetwork network;
+    final NetworkState state;
+    final PowerReadings readings;
+    final PresentFlows present;
+    private final TopologySnapshot snapshot;
+
+    private DcLoadFlow(
+            NetworkState state, PowerReadings readings, TopologySnapshot snapshot, IntToDoubleFunction measurements) {
+        network = snapshot.topology().network;
+        this.state = state;
+        this.readings = readings;
+        this.snapshot = snapshot;
+        present = new PresentFlows(snapshot.topology(), measurements);
+    }
+
+    /** Returns whether {@link #of} accepts a state of {@code model}. */
+    public static boolean hasRatings(GridModel model) {
+        return model.getPowerPoints().size() > 0;
+    }
+
+    /**
+     * Returns the flows of {@code state}, to whose positions {@code readings} belong. Flows that are not measured are estimated from
+     * the model. After a change of {@code state}, only {@link #followState} may be called on the result.
+     */
+    public static DcLoadFlow of(NetworkState state, PowerReadings readings) {
+        TopologySnapshot snapshot = SharedFactorization.getSnapshot(state, SharedFactorization.MAX_STATE_RANK);
+        int[] points = snapshot.topology().network.points;
+        return new DcLoadFlow(
+                state,
+                readings,
+                snapshot,
+                terminal -> points[terminal] == ABSENT ? Double.NaN : readings.getPowerMw(points[terminal]));
+    }
+
+    /** Returns the flows once the switches have the positions of {@code studiedState}, which may be this instance's state after a change. */
+    public DcLoadFlow followState(NetworkState studiedState) {
+        List<YardBuses> partitions = snapshot.listChangedYards(studiedState);
+        if (partitions.isEmpty()) {
+            return new DcLoadFlow(
+                    studiedState,
+                    readings,
+                    new TopologySnapshot(studiedState.publishNetwork(), snapshot.topology()),
+                    present.measurements);
+        }
+        FlowChange change = solveChange(partitions, Int2DoubleMaps.EMPTY_MAP);
+        double[] measurementsMw = new double[network.terminalCount];
+        Arrays.setAll(measurementsMw, change::getChangedMeasurementMw);
+        TopologySnapshot next = new TopologySnapshot(studiedState.publishNetwork(), change.topology);
+        return new DcLoadFlow(
+                studiedState,
+                readings,
+                next.limitRank(SharedFactorization.MAX_STATE_RANK),
+                terminal -> measurementsMw[terminal]);
+    }
+
+    /**
+     * Returns the flows as if {@code furtherLoadsMw} had been measured too, and as if {@code mismatchesMw}, by which the
+     * measurements of some buses exceed 0, had spread over the network. Both are by terminal.
+     */
+    DcLoadFlow correctMeasurements(Int2DoubleMap furtherLoadsMw, Int2DoubleMap mismatchesMw) {
+        Int2DoubleOpenHashMap sumsMw = new Int2DoubleOpenHashMap(furtherLoadsMw);
+        mismatchesMw.int2DoubleEntrySet().forEach(entry -> sumsMw.addTo(entry.getIntKey(), entry.getDoubleValue()));
+        FlowChange change = solveChange(List.of(), sumsMw);
+        return new DcLoadFlow(
+                state,
+                readings,
+                snapshot,
+                terminal -> change.getChangedMeasurementMw(terminal)
+                        - (network.partners[terminal] == ABSENT ? mismatchesMw.get(terminal) : 0));
+    }
+
+    /** Returns the flows for the same measurements, if the switches are really in {@code positions}. A scenario must repeat those. */
+    DcLoadFlow assumePositions(Scenario positions) {
+        BusTopology topology = present.topology.replaceYards(listPartitions(positions));
+        return new DcLoadFlow(
+                state, readings, new TopologySnapshot(snapshot.version(), topology), present.measurements);
+    }
+
+    /** Returns the present MW from the node into the equipment at the power point {@code point}. */
+    public double getPowerMw(int point) {
+        return present.getFlowMw(network.pointTerminals[point]);
+    }
+
+    public FlowCase solveScenario(Scenario scenario) {
+        Int2DoubleMap furtherLoadsMw = new Int2DoubleOpenHashMap();
+        scenario.furtherLoadsMw
+                .int2DoubleEntrySet()
+                .forEach(
+                        entry -> furtherLoadsMw.put(network.pointTerminals[entry.getIntKey()], entry.getDoubleValue()));
+        return new FlowCase(this, scenario.copy(), solveChange(listPartitions(scenario), furtherLoadsMw));
+    }
+
+    /** Returns the partitions that {@code scenario} changes. */
+    List<YardBuses> listPartitions(Scenario scenario) {
+        Int2ObjectMap<YardBuses> partitions = new Int2ObjectLinkedOpenHashMap<>();
+        scenario.positions
+                .keySet()
+                .intStream()
+                .map(network::getSwitchYard)
+                .distinct()
+                .forEach(
+                        yard -> partitions.put(yard, YardBuses.computeBuses(network, yard, state, scenario.positions)));
+        for (int branch : scenario.trippedBranches) {
+            for (int end = 0;
+                    end
+                            < BranchLoading.getDefinition(network.model, branch)
+                                    .nodes()
+                                    .size();
+                    end++) {
+                int terminal = network.getBranchTerminal(branch, end);
+                int yard = network.yards[terminal];
+                partitions.put(
+                        yard,
+                        partitions
+                                .getOrDefault(yard, present.topology.getBuses(yard))
+                                .detachTerminal(terminal - network.firstTerminals[yard]));
+            }
+        }
+        return partitions.values().stream()
+                .filter(partition -> !partition.equals(present.topology.getBuses(partition.yard)))
+                .toList();
+    }
+
+    private FlowChange solveChange(Collection<YardBuses> partitions, Int2DoubleMap furtherLoadsMw) {
+        return new FlowChange(present, partitions, this::getPickUpMw, furtherLoadsMw);
+    }
+
+    /** A load that a study has switched off returns with its measured power. */
+    private double getPickUpMw(int terminal) {
+        int point = network.points[terminal];
+        double measuredMw = readings.getPowerMw(point);
+        return Math.abs(measuredMw) > network.model.getPowerPoints().getDeadbandMw(point)
+                ? measuredMw
+                : network.loadsMw[terminal];
+    }
+}

@@ -1,0 +1,213 @@
+package io.interlock.core.loading;
+
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.loading.LoadingVerdict.Doubt;
+import io.interlock.core.loading.LoadingVerdict.DoubtKind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the overloads that one command causes or adds to, alone or after outstanding commands. All its limits count steps, so the
+ * result is a function of the state, apart from rounding.
+ */
+public final class OverloadCheck {
+    private static final int MAX_PERMIT_COUNT = 64;
+
+    private final Command command;
+    private final Options options;
+    private final OverloadFindings findings;
+    private final NetworkState state;
+    private final FlowNetwork network;
+    private final int yard;
+    private DcLoadFlow flow;
+
+    /**
+     * What a check knows beside the network state.
+     *
+     * @param hasJustMoved accepts the switches whose last movement the measurements may not show yet
+     * @param voidedDevices the switches whose permits the command voids
+     * @param countsDistantPermits whether so few permits are outstanding that those outside the command's surroundings count too
+     * @param isLenient whether a violation must exceed the tolerance, as in the verification of a permit
+     */
+    public record Options(
+            IntPredicate hasJustMoved, IntSet voidedDevices, boolean countsDistantPermits, boolean isLenient) {
+        public static final Options DEFAULTS = new Options(device -> false, IntSets.emptySet(), false, false);
+    }
+
+    private OverloadCheck(DcLoadFlow flow, Command command, Options options) {
+        this.flow = flow;
+        this.command = command;
+        this.options = options;
+        findings = new OverloadFindings(options.isLenient());
+        state = flow.state;
+        network = flow.network;
+        yard = network.getSwitchYard(command.device());
+    }
+
+    /** {@code flowSupplier} gives the flows of {@code state}, and is called only if the command can move power. */
+    public static LoadingVerdict checkCommand(
+            NetworkState state, Supplier<DcLoadFlow> flowSupplier, Command command, Options options) {
+        if (IdleSwitches.movesNoPower(state, command.device())) {
+            return LoadingVerdict.PASSED;
+        }
+        try {
+            return new OverloadCheck(flowSupplier.get(), command, options).computeVerdict();
+        } catch (Factorization.SingularMatrixException e) {
+            return new LoadingVerdict(List.of(), new Doubt(DoubtKind.SINGULAR_MODEL, 0), null, null);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An unchanged flow is the same instance.
+    private LoadingVerdict computeVerdict() {
+        Scenario scenario = new Scenario().addCommand(command);
+        List<YardBuses> partitions = flow.listPartitions(scenario);
+        if (partitions.isEmpty()
+                && !state.getReading(command.device()).isUnknown()
+                && listPermitDevices(IntStream.of(network.yardLoadBreakers[yard]))
+                        .isEmpty()) {
+            return LoadingVerdict.PASSED;
+        }
+        CommandFlows alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
+        IntSet surroundings = alone.listSurroundings();
+        DcLoadFlow corrected = LaggingMeasurements.correctFlows(flow, surroundings, options.hasJustMoved());
+        if (corrected != flow) {
+            flow = corrected;
+            alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
+        }
+        DataQuality quality = new DataQuality(flow);
+        findings.addCase(alone, quality, command.isClose(), IntList.of(), null);
+        IntStream nearDevices =
+                surroundings.intStream().flatMap(nearYard -> IntStream.of(network.yardLoadBreakers[nearYard]));
+        IntList devices = listPermitDevices(
+                options.countsDistantPermits()
+                        ? IntStream.concat(nearDevices, IntStream.of(state.listOutstandingDevices()))
+                        : nearDevices);
+        new PermitSubsets(flow, scenario, devices, (subset, after) -> addPermitCase(subset, after, quality))
+                .solveSubsets(alone);
+
+        YardBuses before = flow.present.topology.getBuses(yard);
+        YardBuses after = partitions.isEmpty() ? before : partitions.getFirst();
+        if (command.isClose()) {
+            addUnknownOpenCase(quality);
+            addHiddenPickUps(before, after, quality);
+        }
+        return new LoadingVerdict(
+                findings.listOverloads(),
+                command.isClose() ? null : findOpeningDoubt(before, after, quality),
+                findings.findMarginalLoading(),
+                StabilityRisks.findRisk(alone, command.isClose() ? List.of() : after.listParts(network, before)));
+    }
+
+    private IntList listPermitDevices(IntStream candidates) {
+        return IntArrayList.toList(candidates
+                .filter(device -> PermitSubsets.hasEffectivePermit(state, device, command.isClose()))
+                .filter(device ->
+                        device != command.device() && !options.voidedDevices().contains(device))
+                .distinct()
+                .filter(device -> !IdleSwitches.movesNoPower(state, device))
+                .limit(MAX_PERMIT_COUNT));
+    }
+
+    /** The flows without the command are needed only if a branch is overloaded with it. */
+    private void addPermitCase(IntList devices, FlowCase after, DataQuality quality) {
+        if (after.hasChangedOverload()) {
+            FlowCase before = flow.solveScenario(PermitSubsets.addPermits(state, new Scenario(), devices));
+            findings.addCase(new CommandFlows(after, before, yard), quality, command.isClose(), devices, null);
+        }
+    }
+
+    /** With its unknown switches closed, the yard may seem to bypass a close that really completes a loop. */
+    private void addUnknownOpenCase(DataQuality quality) {
+        Doubt doubt = quality.findUnknownSwitch(yard);
+        if (doubt != null) {
+            Scenario positions = new Scenario();
+            IntStream.of(network.yardSwitches[yard])
+                    .filter(device -> YardBuses.getPosition(state, device) == Status.UNKNOWN)
+                    .forEach(device -> positions.setPosition(device, false));
+            DcLoadFlow assumed = flow.assumePositions(positions);
+            FlowCase after = assumed.solveScenario(positions.addCommand(command));
+            if (after.change.gainedTerminals.stream().noneMatch(quality::carriesPower)) {
+                findings.addCase(
+                        new CommandFlows(after, null, yard), new DataQuality(assumed), true, IntList.of(), doubt);
+            }
+        }
+    }
+
+    /** A side that only unknown switches supply, and on which no power is measured, may be dead. The other side then picks up its loads. */
+    private void addHiddenPickUps(YardBuses before, YardBuses after, DataQuality quality) {
+        List<IntList> sides = before.listParts(network, after);
+        BusSupply certainSupply = new BusSupply(flow.present.topology, /* takesUnknownAsOpen= */ true);
+        for (int index = 0; index < sides.size(); index++) {
+            IntList side = sides.get(index);
+            if (side.intStream()
+                            .anyMatch(terminal -> quality.carriesPower(terminal) || certainSupply.isSupplied(terminal))
+                    || !flow.present.supply.isSupplied(side.getInt(0))) {
+                continue;
+            }
+            IntList region = flow.present.supply.listIsland(
+                    side.getInt(0),
+                    new BitSet(),
+                    terminal -> !quality.carriesPower(terminal) && !certainSupply.isSupplied(terminal));
+            double loadMw = region.intStream()
+                    .mapToDouble(terminal -> network.loadsMw[terminal])
+                    .sum();
+            Doubt doubt = region.intStream()
+                    .mapToObj(terminal -> quality.findUnknownSwitch(network.yards[terminal]))
+                    .filter(candidate -> candidate != null)
+                    .findFirst()
+                    .orElse(null);
+            if (doubt != null && loadMw != 0) {
+                Scenario pickUp = new Scenario()
+                        .addLoad(network.points[sides.get(1 - index).getInt(0)], loadMw);
+                findings.addCase(
+                        new CommandFlows(flow.solveScenario(pickUp), null, yard), quality, true, IntList.of(), doubt);
+            }
+        }
+    }
+
+    /** The flow through the switch is known if all flows on one of its sides are, and if those of both sides agree. */
+    private @Nullable Doubt findOpeningDoubt(YardBuses before, YardBuses after, DataQuality quality) {
+        if (state.getReading(command.device()).isUnknown()) {
+            return new Doubt(DoubtKind.UNKNOWN_SWITCH, command.device());
+        }
+        List<IntList> sides = after.listParts(network, before);
+        if (sides.isEmpty() || !flow.present.supply.isSupplied(sides.getFirst().getInt(0))) {
+            return null;
+        } else if (after.busCount == before.busCount) {
+            // Only an unknown switch bypasses it.
+            return new Doubt(
+                    DoubtKind.UNKNOWN_SWITCH,
+                    IntStream.of(network.yardSwitches[yard])
+                            .filter(device -> YardBuses.getPosition(state, device) == Status.UNKNOWN)
+                            .findFirst()
+                            .orElseThrow());
+        }
+        IntList terminals = flow.present.listBusTerminals(sides.getFirst().getInt(0));
+        if (quality.computeMismatchMw(terminals) != 0) {
+            Doubt unknownSwitch = quality.findUnknownSwitch(yard);
+            return unknownSwitch != null
+                    ? unknownSwitch
+                    : new Doubt(DoubtKind.INCONSISTENT_POWER, network.points[terminals.getInt(0)]);
+        } else if (sides.stream()
+                .anyMatch(side ->
+                        side.intStream().noneMatch(terminal -> Double.isNaN(flow.present.findKnownFlowMw(terminal))))) {
+            return null;
+        }
+        return terminals
+                .intStream()
+                .mapToObj(quality::findUnknownPower)
+                .filter(doubt -> doubt != null)
+                .findFirst()
+                .orElse(null);
+    }
+}
