@@ -3,6 +3,7 @@ package io.interlock.deployment;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.generator.GridLoading;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.server.warmup.ProcessWarmUp;
@@ -49,7 +50,8 @@ public final class LocalCluster implements AutoCloseable {
         network = new ProxyNetwork(options.siteRoundTripMs);
         network.setLossPercent(options.siteLossPercent);
         directory = new DeploymentDirectory(options.directory);
-        ModelDefinition model = ModelFiles.read(options.modelFile);
+        ModelDefinition original = ModelFiles.read(options.modelFile);
+        ModelDefinition model = options.addsLoading ? GridLoading.addToModel(original) : original;
         boolean hasShadowOrProxy = options.isShadow || options.hasScadaProxy;
         if (hasShadowOrProxy
                 && options.externalFiles.isEmpty()

@@ -36,6 +36,7 @@ public final class LocalClusterOptions {
     int dnp3StationCount;
     final Map<DialedProtocol, BehaviorSelection> behaviors = new EnumMap<>(DialedProtocol.class);
     boolean isManualField;
+    boolean addsLoading;
     boolean isHttps;
     boolean isShadow;
     boolean hasLogOnlyVoter;
@@ -146,6 +147,11 @@ public final class LocalClusterOptions {
 
     public LocalClusterOptions withManualField(boolean isManual) {
         isManualField = isManual;
+        return this;
+    }
+
+    public LocalClusterOptions withGeneratedLoading(boolean isEnabled) {
+        addsLoading = isEnabled;
         return this;
     }
 

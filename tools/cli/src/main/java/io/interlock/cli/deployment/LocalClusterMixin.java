@@ -70,6 +70,12 @@ public final class LocalClusterMixin {
     @Option(names = "--https", description = "Serve the API over HTTPS. Cluster links always use TLS.")
     boolean isHttps;
 
+    @Option(
+            names = "--loading",
+            description =
+                    "Give a model without ratings the values of model generate --loading, so that stations report power.")
+    boolean addsLoading;
+
     public boolean hasSites() {
         return siteRoundTripMs > 0;
     }
@@ -88,6 +94,7 @@ public final class LocalClusterMixin {
                 .withBehaviors(DialedProtocol.DNP3, dnp3Behaviors)
                 .withSiteRoundTripMs(siteRoundTripMs)
                 .withSiteLossPercent(siteLossPercent)
+                .withGeneratedLoading(addsLoading)
                 .withHttps(isHttps);
     }
 

@@ -3,6 +3,7 @@ package io.interlock.cli.model;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.GridLoading;
 import io.interlock.generator.RadialGridGenerator;
 import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.ModelFiles;
@@ -48,6 +49,11 @@ final class GenerateCommand implements Callable<Integer> {
                     "Give the breakers at line ends an auto-reclose of 30 s, and every fourth station a grid-following source, as a restoration does.")
     private boolean hasStormEquipment;
 
+    @Option(
+            names = "--loading",
+            description = "Add reactances, ratings, load powers, priorities and source limits, without an overload.")
+    private boolean hasLoading;
+
     @Option(names = "--output", paramLabel = "FILE", required = true, description = "The model file to write.")
     private Path outputFile;
 
@@ -60,6 +66,7 @@ final class GenerateCommand implements Callable<Integer> {
                 ? GridGenerator.generate(stationCount, seed)
                 : RadialGridGenerator.generate(primaryCount, seed);
         model = hasStormEquipment ? StormEquipment.addToModel(model) : model;
+        model = hasLoading ? GridLoading.addToModel(model) : model;
         ModelFiles.write(outputFile, model);
         spec.commandLine()
                 .getOut()
