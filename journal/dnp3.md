@@ -13,7 +13,7 @@ opendnp3 has ended, needs native code, and confirms events right after its callb
 | Objects that the interlock ignores | A table of their sizes, because the encoding has no lengths | Reading only inputs: opendnp3's class 0 response also has counters, outputs, strings and group 50 |
 | An input with a count but no index | Invalid | Numbering it from 0, which is a guess |
 | A wrong CRC | The master discards the frame, and finds the next header | Closing, the first version: each noise hit on a serial line cost a quarantine |
-| An incomplete fragment | Discarded without a confirmation | Closing: a serial line can be in the middle of a response when the connection opens |
+| An incomplete fragment | Discarded without a confirmation, also after a link error, because noise could join the segments of two | Closing: a serial line can be in the middle of a response when the connection opens |
 | Sequence numbers of four bits | One outstanding request, never repeated. After a timeout, no poll until a request to disable unsolicited responses has got its empty response | Retries: a late response would count as fresh. Reconnecting, the first plan: one dead outstation would put all others at its address into quarantine |
 | Qualifiers | Every combination of prefix and count | Only 0x17 and 0x28: a device sends 0x27 (opendnp3 issue 429) |
 | A confirmation that a response to a control requests | Sent, before the next request | Confirming only events: a device requests it for a select (opendnp3 issue 108) |

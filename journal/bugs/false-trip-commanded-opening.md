@@ -31,3 +31,5 @@ trip on the followed stream can overtake that retraction.
 
 **At a busy station, 1.5 s after a takeover,** the travel does not prove the opening yet; after 3 s it does. a78cd68b had lengthened that test's wait, which a second reader noticed.
 `attributesAnOpeningAtABusyStationSoonAfterItsTakeover` now expects the failure.
+A trace shows the cause: on a line with an event every 50 ms, `StartBarrier` delays the first poll for 1.1 s, and the opening precedes it. Without a poll, nothing shows the original position or an empty queue,
+so the queued events of a trip would give the same frames. The opening is recorded as uncertain, with its `commandInDoubt`. Holding the opening back for that poll was rejected, because an opening must not wait.

@@ -39,3 +39,11 @@ Wrong guesses: that the checker took an unknown point for known, and that the re
 - The station's clock may be wrong by any amount. A delay cannot be negative, or begin before the last quiet poll, and each such value corrects the offset.
 - Without tags, at least w / 2 event frames in each round trip count as a full window. An RTU that paces untagged events below that hides its backlog, which the manual states.
 - A poll during a backlog no longer counts as proof of an empty queue. `IdleDetector` could take the pause between two windows for that.
+
+## Needless refusals
+
+A second reader suspected that a step of a clock could look like a lasting backlog at a station that is never quiet. It did: a step back of 0.1 to 0.6 s between two polls passed for a growing delay, and successive steps added up,
+to 1,990 ms after five of 400 ms (`clockThatIsSetBackIsNoBacklog`). From about 1.5 s on, permits older than 2 s were refused. The estimator now also decodes the two tags around each step back, and the test gives 0.
+
+By reading, three cases remain. A step back by at most 100 ms plus the interval of two events, or such a step forward of the gateway's clock by up to 0.6 s, stays in the estimate until the next quiet poll, or fades at 1 ms a second.
+A clock that stands still with valid tags looks like a stalled queue.

@@ -30,13 +30,16 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@link Dnp3ConformanceTest} cannot ask of every protocol. */
 class Dnp3DriverTest extends AbstractDialedStationTest {
@@ -355,6 +358,26 @@ class Dnp3DriverTest extends AbstractDialedStationTest {
         assertThat(leader.listEventPositions()).hasSize(20);
         assertThat(station.connectionCount).isEqualTo(1);
         assertThat(leader.listRecords(StreamRecord.Gap.class)).isEmpty();
+    }
+
+    /** The two segments fit together, but noise between them may have replaced the end of one fragment and the start of the next. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinsNoSegmentsAcrossNoise(boolean hasNoise) {
+        linkStation(Map.of("masterAddress", 1));
+        List<byte[]> frames = Stream.of("40" + "f0820000", "81" + "0401280100000081")
+                .map(segment -> DataLinkCodec.encodeFrame(new DataLinkFrame(
+                        0x44, 1, FakeDnp3Outstation.ADDRESS, HexFormat.of().parseHex(segment))))
+                .toList();
+
+        station.sendBytes(frames.getFirst());
+        if (hasNoise) {
+            station.sendBytes(new byte[40]);
+        }
+        station.sendBytes(frames.getLast());
+        runForMs(100);
+
+        assertThat(leader.listEventPositions()).hasSize(hasNoise ? 0 : 1);
     }
 
     @Test

@@ -318,11 +318,28 @@ class OwnedStreamTest {
     @Test
     void lateTripAndRecloseAreRecordedWithoutChangingTheReading() {
         startOwner("g2").send(createReadings(PointValue.CLOSED));
-        owner.send(createUnknown(), createEvent(OPEN, 1L));
-        owner.send(createEvent(CLOSED, 2L));
+        owner.send(createUnknown(), createEvent(OPEN, 1L), createEvent(CLOSED, 2L));
 
         assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE INFERRED");
         assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+        assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
+    }
+
+    @Test
+    void lateTripAgainstTheReadingMakesItUnknownUntilTheOwnerRepeatsIt() {
+        Owner successor = startOwner("g2");
+        successor.send(createReadings(PointValue.CLOSED));
+
+        owner.send(createUnknown(), createEvent(OPEN, 1L));
+        owner.send(createEvent(CLOSED, 2L));
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.UNCONFIRMED);
+        StreamBatch batch = successor.send();
+        assertThat(StreamFilter.listIncompleteStations(interlock.getState(), "g2", batch))
+                .containsExactly("A");
+        successor.send(createReadings(PointValue.CLOSED));
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+        assertThat(describeMovements()).containsExactly("OPEN EVENT", "CLOSE EVENT");
         assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
     }
 
@@ -349,6 +366,16 @@ class OwnedStreamTest {
         "G BC20 BO10 RC50, OPEN CLOSE",
         "EO20 RO30 LC10, OPEN",
         "EO30 LO10 LC20, OPEN CLOSE OPEN",
+        // A previous owner reports a trip that is newer than the reading, before or after the current one does.
+        "LO10 RO20, OPEN",
+        "LO10 EO10 RO20, OPEN",
+        "LO G RO20, OPEN",
+        "LO10 RC20, OPEN CLOSE",
+        // The backlog starts with a refresh or a repetition of the trip that is on the previous owner's disk.
+        "G BO BC RC50 LO RC60, OPEN CLOSE",
+        "G BO BC RC50 LO LC RC60, OPEN CLOSE",
+        "G BO RO50 LO LC RO60, OPEN CLOSE OPEN",
+        "G BC BO BC RC50 LO RC60, OPEN CLOSE OPEN CLOSE",
         "EC30 RC40 LO10 LC20, OPEN CLOSE",
         "EC20 RC40 LO10 LC20, OPEN CLOSE",
         // The station's clock is set back.

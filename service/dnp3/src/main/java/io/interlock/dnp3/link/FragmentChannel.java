@@ -52,6 +52,11 @@ public final class FragmentChannel {
         sendFrame(DataLinkFrame.REQUEST_LINK_STATUS, NO_USER_DATA);
     }
 
+    /** Call it when frames may be lost. A peer that starts each fragment with the same sequence number would otherwise get two of them joined. */
+    public void discardPartialFragment() {
+        transport.discardPartialFragment();
+    }
+
     /** Answers a frame that this channel accepts, and returns the fragment that it completes. */
     public byte @Nullable [] receiveFrame(DataLinkFrame frame) {
         if (!frame.isPrimary()) {

@@ -31,6 +31,10 @@ final class TransportFunction {
         return segments;
     }
 
+    void discardPartialFragment() {
+        partialFragment = null;
+    }
+
     /**
      * Returns the fragment that {@code segment} completes. An incomplete fragment is discarded, such as the end of one that a serial
      * line was carrying when the connection opened. Its sender gets no confirmation, and so keeps its events.

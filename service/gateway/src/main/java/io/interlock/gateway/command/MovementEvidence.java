@@ -34,7 +34,7 @@ final class MovementEvidence {
 
     private final long startMs;
 
-    /** When the frame that operates the switch was sent. */
+    /** When the execute was sent. */
     private long operateMs;
 
     /** The earliest possible time of the first opening that had to be read from the station's queue. */
@@ -110,11 +110,13 @@ final class MovementEvidence {
         terminationTimeMs = nowMs;
     }
 
-    /** Without a termination, only a selection that ends before it can time out shows that the select has operated. */
+    /**
+     * Without a termination, only a selection that ends before it can time out shows that the select has operated. An opening from
+     * before the operate still counts as a trip, which may itself have ended the selection.
+     */
     void recordSelectionEnd(long nowMs) {
         if (nowMs - startMs < MIN_SELECT_TIMEOUT_MS) {
             terminationTimeMs = nowMs;
-            operateMs = startMs;
         }
     }
 

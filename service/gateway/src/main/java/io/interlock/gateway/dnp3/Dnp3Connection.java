@@ -283,6 +283,7 @@ final class Dnp3Connection extends OutstationSession implements Dnp3Channel {
     /** Noise on a serial line costs one response, which stays unconfirmed. Closing the connection would cost a quarantine. */
     private void recordLinkError(InvalidInputException error) {
         context.metrics().stationErrors().increment();
+        requestQueue.forEach(association -> association.getChannel().discardPartialFragment());
         if (++linkErrorCount > MAX_LINK_ERRORS) {
             throw error;
         }

@@ -35,7 +35,7 @@ final class BacklogEstimator {
     private long lastEventNs;
     private boolean isSaturated;
 
-    /** The latest tag of the current sample. Only the first and the last are decoded. */
+    /** The latest tag of the current sample. Only the first, the last and those around a step back are decoded. */
     private @Nullable Long timeTag;
 
     private long timeTagArrivalNs;
@@ -70,10 +70,16 @@ final class BacklogEstimator {
         eventFrameCount++;
         lastEventNs = nowNs;
         if (asdu != null && asdu.type().hasTimeTag()) {
+            long newTag = asdu.objects().getLast().timeTag();
             boolean isFirst = timeTag == null;
-            timeTag = asdu.objects().getLast().timeTag();
+            // Only the two tags around a step tell it from a delay that has grown over the whole sample.
+            boolean mayBeSetBack = timeTag != null && TimeTag.isEarlierInHour(newTag, timeTag);
+            if (mayBeSetBack) {
+                measureDelayNs(nowNs);
+            }
+            timeTag = newTag;
             timeTagArrivalNs = nowNs;
-            if (isFirst) {
+            if (isFirst || mayBeSetBack) {
                 measureDelayNs(nowNs);
             }
         }

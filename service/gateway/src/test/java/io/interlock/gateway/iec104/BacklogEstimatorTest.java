@@ -42,11 +42,14 @@ class BacklogEstimatorTest {
         assertThat(runPolls(4, 300, 25, timeMs -> timeMs - 30_000)).isGreaterThan(29_000);
     }
 
-    @Test
-    void clockThatIsSetBackIsNoBacklog() {
+    /** The steps fall between two polls, and are shorter or longer than their interval. */
+    @ParameterizedTest
+    @ValueSource(longs = {150, 400, 60_000})
+    void clockThatIsSetBackIsNoBacklog(long stepMs) {
         runPolls(2, 5, 10, timeMs -> timeMs);
 
-        assertThat(runPolls(2, 5, 10, timeMs -> timeMs - 60_000)).isZero();
+        assertThat(runPolls(20, 5, 10, timeMs -> timeMs - (timeMs + 750) / 2_000 * stepMs))
+                .isZero();
     }
 
     @Test

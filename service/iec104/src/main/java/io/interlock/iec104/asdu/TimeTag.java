@@ -45,6 +45,11 @@ public final class TimeTag {
                 .flatMap(start -> decodeStandardTime(endTag).map(end -> Duration.between(start, end)));
     }
 
+    /** Compares only the minutes and milliseconds, without decoding the tags. */
+    public static boolean isEarlierInHour(long tag, long otherTag) {
+        return extractBits(tag, 0, 22) < extractBits(otherTag, 0, 22);
+    }
+
     private static Optional<LocalDateTime> decodeStandardTime(long tag) {
         return decodeLocalTime(tag).map(time -> time.minusHours((tag & SUMMER_TIME) == 0 ? 0 : 1));
     }

@@ -158,7 +158,7 @@ final class Dnp3ProbeConnection extends ProbeConnection {
                 throw new InvalidInputException("no response from outstation address " + association.address
                         + "; check outstation_address and masterAddress");
             }
-            if (association.master.canSendRequest()) {
+            if (association.master.canSendRequest() && !readsOnlyInPolls()) {
                 association.master.sendRequest(MasterRequest.EVENT_POLL);
             }
         }

@@ -25,6 +25,7 @@ abstract class ProbeConnection implements ConnectionHandler {
     private @Nullable CompletableFuture<Boolean> pollResult;
     private @Nullable String closeReason;
     private long lastPollSendNs;
+    private boolean readsOnlyInPolls;
 
     ProbeConnection(EventLoop loop) {
         this.loop = loop;
@@ -63,6 +64,15 @@ abstract class ProbeConnection implements ConnectionHandler {
     /** {@code listener} gets each value of a listed switch. */
     void setValueListener(Consumer<EventSamples.ContactValue> listener) {
         valueListener = listener;
+    }
+
+    /** For a protocol whose events must be read. */
+    void setReadsOnlyInPolls() {
+        readsOnlyInPolls = true;
+    }
+
+    final boolean readsOnlyInPolls() {
+        return readsOnlyInPolls;
     }
 
     long getLastPollSendNs() {

@@ -136,14 +136,22 @@ public final class ProfileProbe {
                 }));
     }
 
-    /** Both connections poll, because a shared queue may give all events to either. */
+    /**
+     * Both connections poll, because a shared queue may give all events to either. They never read at once, because it may also offer an
+     * event to each until one has confirmed it.
+     */
     private CompletableFuture<Void> compareEvents(ProbeConnection first, ProbeConnection second) {
+        first.setReadsOnlyInPolls();
+        second.setReadsOnlyInPolls();
         List<EventSamples> samples = List.of(collectEvents(first), collectEvents(second));
         return measureCache(List.of(first, second), samples).thenCompose(ignored -> {
             List<EventSamples.SwitchEvent> events = samples.stream()
                     .flatMap(connectionSamples -> connectionSamples.listEvents().stream())
                     .toList();
-            return waitFor(EVENT_DELAY_NS).thenRun(() -> {
+            CompletableFuture<Void> end = new CompletableFuture<>();
+            deadlineNs = loop.getMonotonicTimeNs() + EVENT_DELAY_NS;
+            pollUntil(List.of(first, second), () -> false, end);
+            return end.thenRun(() -> {
                 long copiedCount = events.stream()
                         .filter(event -> samples.stream().allMatch(other -> other.hasCopy(event, EVENT_DELAY_NS)))
                         .count();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.MovementSource;
 import io.interlock.core.api.MovementSource.Certainty;
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
@@ -19,6 +20,7 @@ import io.interlock.core.state.table.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,13 @@ final class MovementRecorder {
     /** Stations set their clocks by a gateway's, so that is nearer to their time tags than the leader's. */
     private long gatewayWallTimeMs;
 
+    private List<StreamRecord> batchRecords = List.of();
+
+    /** By stream and switch, the position of the batch's last event. Null until a late event needs it. */
+    private @Nullable Map<EventSource, Position> lastPositions;
+
+    private record EventSource(long streamId, String device) {}
+
     MovementRecorder(
             OwnershipTable table,
             NetworkTables tables,
@@ -63,12 +72,42 @@ final class MovementRecorder {
         nextChangeIndex = transaction.getReportedChanges().size();
     }
 
-    void setGatewayWallTimeMs(long wallTimeMs) {
-        gatewayWallTimeMs = wallTimeMs;
+    void startBatch(StreamBatch batch) {
+        gatewayWallTimeMs = batch.wallTimeMs();
+        batchRecords = batch.records();
+        lastPositions = null;
     }
 
-    /** {@code isLate} is true if the event's stream is not the station's current one. */
-    void applyEvent(int device, long streamId, StreamRecord.SwitchEvent event, boolean isLate) {
+    /** Applies an event of the station's current stream. */
+    void applyCurrentEvent(int device, long streamId, StreamRecord.SwitchEvent event) {
+        Reading known = findKnownPosition(device);
+        applyEvent(device, streamId, event, false, event.isInBacklog());
+        SwitchEvents events = table.getEvents(event.device());
+        if (!Objects.equals(events.lastStreamId(), streamId)) {
+            boolean isBacklogMovement =
+                    event.isInBacklog() && event.timeTagMs() == null && findKnownPosition(device) != known;
+            table.storeEvents(events.withLastStream(streamId, isBacklogMovement ? event.position() : null));
+        }
+    }
+
+    /**
+     * Applies an event of another stream. Without tags, it still precedes the events of a later stream. If the first of those has the same
+     * position, it has only repeated this one, as it would have if the uploads had arrived in order.
+     */
+    void applyLateEvent(int device, StationOwner owner, long streamId, StreamRecord.SwitchEvent event) {
+        SwitchEvents events = table.getEvents(event.device());
+        Long lastStreamId = events.lastStreamId();
+        boolean isSuperseded = lastStreamId != null && owner.isLaterStream(lastStreamId, streamId);
+        if (isSuperseded && event.timeTagMs() == null && event.position() == events.backlogMovement()) {
+            table.storeEvents(events.withLastStream(lastStreamId, null));
+        } else {
+            applyEvent(device, streamId, event, true, isSuperseded || event.isInBacklog());
+        }
+    }
+
+    /** {@code mayBeShared} is true if the station can have sent the event to another stream too. */
+    private void applyEvent(
+            int device, long streamId, StreamRecord.SwitchEvent event, boolean isLate, boolean mayBeShared) {
         SwitchEvents events = table.getEvents(event.device());
         Long tagMs = event.timeTagMs();
         if (tagMs != null && events.hasEvent(event.position(), tagMs)) {
@@ -108,7 +147,13 @@ final class MovementRecorder {
             if (event.isCommanded()) {
                 writer.proveAttribution(device, event.position());
             }
-            boolean mayBeRepeated = !inferences.isEmpty() || (tagMs == null && event.isInBacklog());
+            boolean mayBeRepeated = !inferences.isEmpty() || (tagMs == null && mayBeShared);
+            if (isLate && tables.stations().getReported(device) != findLastPosition(streamId, event.device())) {
+                // The reading can be older than the event, so only the next one shows whether the switch has moved
+                // back.
+                writer.withdrawReading(device);
+                recordReadings();
+            }
             passPosition(
                     device,
                     streamId,
@@ -184,6 +229,18 @@ final class MovementRecorder {
                         .addInference(new Inference(position, transaction.getLogTimeMs(), gatewayWallTimeMs)));
             }
         }
+    }
+
+    private Reading findLastPosition(long streamId, String device) {
+        if (lastPositions == null) {
+            lastPositions = new HashMap<>();
+            for (StreamRecord record : batchRecords) {
+                if (record.content() instanceof StreamRecord.SwitchEvent event) {
+                    lastPositions.put(new EventSource(record.streamId(), event.device()), event.position());
+                }
+            }
+        }
+        return toReading(requireNonNull(lastPositions.get(new EventSource(streamId, device))));
     }
 
     private @Nullable Reading findKnownPosition(int device) {

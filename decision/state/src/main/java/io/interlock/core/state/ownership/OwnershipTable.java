@@ -181,7 +181,8 @@ public final class OwnershipTable {
     }
 
     SwitchEvents getEvents(String device) {
-        return requireNonNullElse(eventsByDevice.get(device), new SwitchEvents(device, List.of(), List.of(), null));
+        return requireNonNullElse(
+                eventsByDevice.get(device), new SwitchEvents(device, List.of(), List.of(), null, null));
     }
 
     void storeEvents(SwitchEvents events) {

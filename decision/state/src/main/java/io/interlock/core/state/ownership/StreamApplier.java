@@ -81,7 +81,7 @@ public final class StreamApplier {
     }
 
     public void applyBatch(String gateway, StreamBatch batch) {
-        movements.setGatewayWallTimeMs(batch.wallTimeMs());
+        movements.startBatch(batch);
         long runId = batch.runId();
         long recordCount = table.getRecordCount(runId);
         if (batch.firstIndex() > recordCount) {
@@ -173,9 +173,10 @@ public final class StreamApplier {
         } else if (record.content() instanceof StreamRecord.SwitchEvent event) {
             int device = OwnershipTable.findPoint(model, owner.station(), event.device());
             if (device != IdIndex.ABSENT && model.isSwitch(device)) {
-                movements.applyEvent(device, record.streamId(), event, !isCurrent);
                 if (isCurrent) {
-                    table.storeEvents(table.getEvents(event.device()).withLastStream(record.streamId()));
+                    movements.applyCurrentEvent(device, record.streamId(), event);
+                } else {
+                    movements.applyLateEvent(device, owner, record.streamId(), event);
                 }
             }
         } else if (record.content() instanceof StreamRecord.CommandResult result) {

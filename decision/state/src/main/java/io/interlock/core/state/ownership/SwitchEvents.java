@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inferences the movements that only readings have shown
  * @param lastStreamId that of the last event that was not late
+ * @param backlogMovement the first event of that stream, if it was a movement of its backlog without a time tag, and no late event has matched it
  */
 public record SwitchEvents(
         String device,
         List<TaggedEvent> taggedEvents,
         List<Inference> inferences,
-        @Nullable Long lastStreamId) {
+        @Nullable Long lastStreamId,
+        @Nullable Position backlogMovement) {
     private static final int MAX_COUNT = 32;
 
     /**
@@ -43,7 +45,7 @@ public record SwitchEvents(
     }
 
     SwitchEvents addEvent(TaggedEvent event) {
-        return new SwitchEvents(device, appendElement(taggedEvents, event), inferences, lastStreamId);
+        return new SwitchEvents(device, appendElement(taggedEvents, event), inferences, lastStreamId, backlogMovement);
     }
 
     SwitchEvents markMovement(TaggedEvent event, boolean isMovement) {
@@ -54,7 +56,8 @@ public record SwitchEvents(
                         .map(other -> other.equals(event) ? marked : other)
                         .toList(),
                 inferences,
-                lastStreamId);
+                lastStreamId,
+                backlogMovement);
     }
 
     SwitchEvents addInference(Inference inference) {
@@ -62,11 +65,11 @@ public record SwitchEvents(
     }
 
     SwitchEvents withInferences(List<Inference> newInferences) {
-        return new SwitchEvents(device, taggedEvents, List.copyOf(newInferences), lastStreamId);
+        return new SwitchEvents(device, taggedEvents, List.copyOf(newInferences), lastStreamId, backlogMovement);
     }
 
-    SwitchEvents withLastStream(long streamId) {
-        return new SwitchEvents(device, taggedEvents, inferences, streamId);
+    SwitchEvents withLastStream(@Nullable Long streamId, @Nullable Position newBacklogMovement) {
+        return new SwitchEvents(device, taggedEvents, inferences, streamId, newBacklogMovement);
     }
 
     private static <T> List<T> appendElement(List<T> elements, T element) {

@@ -187,6 +187,18 @@ public final class OwnedStationWriter {
         }
     }
 
+    /** Makes {@code device} unknown until the full readings that its owner is then asked for. */
+    public void withdrawReading(int device) {
+        if (!stations.getReported(device).isUnknown()) {
+            int station = model.getPointStation(device);
+            stations.setReported(device, Reading.UNCONFIRMED, transaction);
+            StationStream stream = stations.getStream(station);
+            if (stream.isContiguous()) {
+                stations.setStream(station, stream.withCoverage(Coverage.PARTIAL), transaction);
+            }
+        }
+    }
+
     public IntList listCommandedDevices(String stationId) {
         return permits.getDevicesInField(model.getStations().requireIndex(stationId));
     }
