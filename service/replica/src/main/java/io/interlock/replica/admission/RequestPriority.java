@@ -1,7 +1,6 @@
 package io.interlock.replica.admission;
 
 import io.interlock.core.api.Request;
-import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 
@@ -36,12 +35,9 @@ public enum RequestPriority {
     }
 
     private static boolean isOpening(Request.Command command, GridModel model) {
-        if (command.action() != Action.OPEN) {
-            return false;
-        }
         int point = model.getPoints().findIndex(command.device());
         return point != IdIndex.ABSENT
                 && model.isSwitch(point)
-                && model.getSwitchKind(point).isLoadBreaking();
+                && command.action().isOpening(model.getSwitchKind(point));
     }
 }

@@ -6,7 +6,6 @@ import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.state.InterlockState;
@@ -23,8 +22,7 @@ record EventBacklogCheck(InterlockState state, SafetyChecker checker, long logTi
         long requiredMs = logTimeMs - StationLink.MAX_AGE_MS;
         if (startsMsByStation.values().stream().allMatch(startMs -> startMs >= requiredMs)
                 || record.permit().expiresAtLogTimeMs() - Permit.LIFETIME_MS >= requiredMs
-                || (command.action() == Action.OPEN
-                        && model.getSwitchKind(command.device()).isLoadBreaking())) {
+                || command.action().isOpening(model.getSwitchKind(command.device()))) {
             return List.of();
         }
         for (SectionSet sections : List.of(record.affectedSections(), checker.findAffectedSections(command))) {

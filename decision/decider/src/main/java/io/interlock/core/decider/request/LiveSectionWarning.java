@@ -1,13 +1,11 @@
 package io.interlock.core.decider.request;
 
 import io.interlock.core.api.Reading;
-import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.topology.NodeSearch;
 import io.interlock.core.prover.topology.TopologyState;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the operator who places a hold that its section is not dead. No permit depends on it. */
@@ -46,29 +44,15 @@ final class LiveSectionWarning {
     /** Searches breadth first for a source or a live sensor. At the limit, only a search {@code AS_READ} returns false. */
     private static boolean searchVoltage(TopologyState topology, int start, Assumption assumption) {
         GridModel model = topology.getModel();
-        Adjacency adjacency = model.getAdjacency();
-        IntList queue = IntArrayList.of(start);
-        IntSet visited = IntOpenHashSet.of(start);
-        for (int index = 0; index < queue.size(); index++) {
-            int node = queue.getInt(index);
-            if (index == MAX_VISITED_NODES) {
-                return assumption != Assumption.AS_READ;
-            }
-            if (model.hasFormingSource(node)
-                    || (assumption != Assumption.AS_READ && model.hasFollowingSource(node))
-                    || model.getShuntPoints(node)
-                            .intStream()
-                            .anyMatch(point ->
-                                    topology.getReading(point) == Reading.LIVE && !topology.isOutOfService(point))) {
-                return true;
-            }
-            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                if ((!adjacency.getKind(edge).isSwitch() || isClosed(topology, adjacency.getElement(edge), assumption))
-                        && visited.add(adjacency.getTarget(edge))) {
-                    queue.add(adjacency.getTarget(edge));
-                }
-            }
-        }
-        return false;
+        IntPredicate hasVoltage = node -> model.hasFormingSource(node)
+                || (assumption != Assumption.AS_READ && model.hasFollowingSource(node))
+                || topology.hasSensorReading(node, Reading.LIVE);
+        int[] visitCount = {0};
+        boolean isEnded = new NodeSearch(model)
+                .searchRegion(
+                        IntStream.of(start),
+                        device -> isClosed(topology, device, assumption),
+                        node -> ++visitCount[0] > MAX_VISITED_NODES || hasVoltage.test(node));
+        return visitCount[0] > MAX_VISITED_NODES ? assumption != Assumption.AS_READ : isEnded;
     }
 }

@@ -5,6 +5,7 @@ import static io.interlock.core.kernel.logic.Formula.anyOf;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -56,7 +57,7 @@ public record SwitchMovement(int device, SwitchKind kind, int node1, int node2, 
 
     /** Returns whether this opens a load-breaking device. */
     public boolean isOpening() {
-        return !isClose && kind.isLoadBreaking();
+        return (isClose ? Action.CLOSE : Action.OPEN).isOpening(kind);
     }
 
     /** Such an opening passes its rules: they must hold for every unknown value, and an open device violates none. */

@@ -136,6 +136,17 @@ public final class TopologyState extends NetworkState {
         return isOutOfService(point) ? Reading.BAD_QUALITY : getReading(point);
     }
 
+    /** Returns whether a sensor in service at {@code node} has {@code reading}, which is LIVE or DEAD. */
+    public boolean hasSensorReading(int node, Reading reading) {
+        IntList points = getModel().getShuntPoints(node);
+        for (int index = 0; index < points.size(); index++) {
+            if (getPublishedReading(points.getInt(index)) == reading) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns all outstanding commands, ordered by device and permit id. */
     public List<OutstandingCommand> listOutstanding() {
         return Arrays.stream(listOutstandingDevices())

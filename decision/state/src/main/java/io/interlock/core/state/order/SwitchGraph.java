@@ -180,11 +180,11 @@ final class SwitchGraph {
     }
 
     boolean hasLiveSensor(int node) {
-        return isContracted() ? hasFeature(node, Feature.LIVE_SENSOR) : hasSensorReading(node, Reading.LIVE);
+        return isContracted() ? hasFeature(node, Feature.LIVE_SENSOR) : topology.hasSensorReading(node, Reading.LIVE);
     }
 
     boolean hasDeadSensor(int node) {
-        return hasSensorReading(node, Reading.DEAD);
+        return topology.hasSensorReading(node, Reading.DEAD);
     }
 
     boolean isClosed(int device) {
@@ -222,17 +222,6 @@ final class SwitchGraph {
         if (++visitCount > maxVisitCount) {
             throw new VisitLimitException();
         }
-    }
-
-    private boolean hasSensorReading(int node, Reading reading) {
-        IntList points = model.getShuntPoints(node);
-        for (int index = 0; index < points.size(); index++) {
-            if (topology.getReading(points.getInt(index)) == reading
-                    && !topology.isOutOfService(points.getInt(index))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private IntStream getEdges(int node) {

@@ -89,8 +89,7 @@ public final class PermitTable {
             throw RejectedException.createConflict(
                     "The limit of " + MAX_PERMITS_PER_DEVICE + " unresolved commands on one device is reached");
         }
-        boolean isOpening = command.action() == Action.OPEN
-                && model.getSwitchKind(command.device()).isLoadBreaking();
+        boolean isOpening = command.action().isOpening(model.getSwitchKind(command.device()));
         if (!isOpening || !outstanding.isEmpty()) {
             store.requireCapacity(user);
         }

@@ -79,9 +79,8 @@ public final class ProxyTable {
 
     private void addPermit(Permit permit, @Nullable Request request, GridModel model, long logTimeMs) {
         if (permit.state() == PermitState.DISPATCHED) {
-            boolean isOpening = permit.action() == Action.OPEN
-                    && model.getSwitchKind(model.getPoints().requireIndex(permit.device()))
-                            .isLoadBreaking();
+            boolean isOpening = permit.action()
+                    .isOpening(model.getSwitchKind(model.getPoints().requireIndex(permit.device())));
             long windowMs = isOpening ? OPENING_REPEAT_WINDOW_MS : REPEAT_WINDOW_MS;
             dispatches.putValue(
                     new RecentDispatch(permit.device(), permit.action(), permit.id(), logTimeMs + windowMs));
