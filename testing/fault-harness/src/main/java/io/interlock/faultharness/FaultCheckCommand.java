@@ -88,6 +88,10 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--stations", description = "The size of the generated grid.")
     int stationCount = 420;
 
+    @Option(names = "--model", description = "A model file that replaces the generated grid.")
+    @Nullable
+    Path modelFile;
+
     @Option(names = "--replicas", description = "3 or 5.")
     int replicaCount = 5;
 
@@ -208,6 +212,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 siteRoundTripMs,
                 hasRestoration,
                 stepsClocks,
+                modelFile,
                 patchDirectory);
         try (ProxiedCluster cluster = new ProxiedCluster(directory.resolve("cluster"), settings)) {
             Path file = cluster.startProcesses();

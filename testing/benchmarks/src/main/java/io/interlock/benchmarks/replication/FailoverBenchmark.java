@@ -111,6 +111,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                 siteRoundTripMs,
                 false,
                 false,
+                null,
                 null);
         try (ProxiedCluster cluster = new ProxiedCluster(Files.createDirectory(directory), settings)) {
             ClusterFile clusterFile = Json.read(cluster.startProcesses(), ClusterFile.class);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderTimeoutMs null for the default of {@code up}
  * @param siteRoundTripMs the delay between three sites of replicas and gateways; 0 for one site
  * @param hasOwnClocks whether each process runs under libfaketime
+ * @param modelFile replaces the generated grid, or null
  * @param patchDirectory classes that replace those of the service, or null
  */
 public record ClusterSettings(
@@ -27,4 +28,5 @@ public record ClusterSettings(
         int siteRoundTripMs,
         boolean hasStormEquipment,
         boolean hasOwnClocks,
+        @Nullable Path modelFile,
         @Nullable Path patchDirectory) {}

@@ -24,6 +24,7 @@ import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.StormEquipment;
 import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.simulator.rtu.BehaviorSelection;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;
@@ -87,8 +88,8 @@ public final class ProxiedCluster implements AutoCloseable {
 
     /** Starts the processes without waiting for them, and returns the path of {@code cluster.json}. */
     public Path startProcesses() throws IOException {
-        ModelDefinition generated = GridGenerator.generate(settings.stationCount(), settings.seed());
-        ModelDefinition model = settings.hasStormEquipment() ? StormEquipment.addToModel(generated) : generated;
+        ModelDefinition model = settings.modelFile() == null ? generateModel() : ModelFiles.read(settings.modelFile());
+        int stationCount = model.stations().size();
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
         // An installed service has this cache from its second start on. Cached classes would hide patched ones.
@@ -96,11 +97,10 @@ public final class ProxiedCluster implements AutoCloseable {
             aotCache.createIfMissing();
         }
         SimulatedField field = new SimulatedField(directory, deployment, model);
-        List<Integer> iec104Ports = ports.allocatePortList(settings.stationCount() * settings.iec104Percent() / 100);
-        List<Integer> dnp3Ports = ports.allocatePortList(settings.stationCount() * settings.dnp3Percent() / 100);
+        List<Integer> iec104Ports = ports.allocatePortList(stationCount * settings.iec104Percent() / 100);
+        List<Integer> dnp3Ports = ports.allocatePortList(stationCount * settings.dnp3Percent() / 100);
         Map<String, Path> simulatorFiles = field.writeConfigurations(
-                new SimulatedField.Settings(
-                        settings.updateRate(), settings.stationCount(), false, iec104Ports, dnp3Ports, true),
+                new SimulatedField.Settings(settings.updateRate(), stationCount, false, iec104Ports, dnp3Ports, true),
                 new DialedStationOptions(
                         Map.of(),
                         selectScadaStations(model, iec104Ports.size() + dnp3Ports.size())::contains,
@@ -128,6 +128,11 @@ public final class ProxiedCluster implements AutoCloseable {
         Path clusterFile = directory.root().resolve("cluster.json");
         Json.writeSecret(clusterFile, field.createClusterFile(name -> 0));
         return clusterFile;
+    }
+
+    private ModelDefinition generateModel() {
+        ModelDefinition generated = GridGenerator.generate(settings.stationCount(), settings.seed());
+        return settings.hasStormEquipment() ? StormEquipment.addToModel(generated) : generated;
     }
 
     /** Spreads the share of stations with a SCADA proxy evenly over the model. */
