@@ -13,7 +13,7 @@ import {
   describeOverrideState,
   isOverridable,
 } from "./override-actions.js";
-import { createBasis, createLoadList, createReasons, createRefusal } from "./reasons.js";
+import { createBasis, createLoadList, createReasons, createRefusal, createRisks } from "./reasons.js";
 import { createRemedy } from "./remedy-view.js";
 import { formatAction } from "./step-report.js";
 
@@ -66,6 +66,7 @@ function createPreview(flow) {
     loadsLost.length > 0 &&
       !isListedInReason &&
       createElement("div", { class: "note" }, createLoadList("Loads lost", loadsLost)),
+    createRisks(preview),
     createElement("p", { class: "muted" }, `Sections that would change color: ${changeCount || "none"}`),
   ];
 }

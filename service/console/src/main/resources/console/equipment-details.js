@@ -4,6 +4,7 @@ import { createActions, findAdministratorObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
 import { createBadge, createButton, createElement, createStationLink, formatConstant } from "./dom.js";
 import { isPoint, listTagsOn } from "./equipment.js";
+import { createBranchLoading } from "./loading.js";
 import { createPageLink } from "./page-parts.js";
 import { openOutagePlan, openSupplyPlan } from "./plan-links.js";
 import { getStationName } from "./station-names.js";
@@ -84,6 +85,7 @@ export function createLiveState(equipment, state, shownPermit) {
     );
   return [
     createReading(equipment, state, createLastKnownValue(state, equipment.id)),
+    createBranchLoading(equipment, state),
     state.permits
       .filter((permit) => permit.device === equipment.id && permit.id !== shownPermit?.id)
       .map(createPermitNote),

@@ -7,6 +7,7 @@ import { createCommandView } from "./command-view.js";
 import { createButton, createElement, createStationLink, setChildren, updateChildren } from "./dom.js";
 import { getElementType, isLoadBreaking, isSwitch } from "./equipment.js";
 import { createHeading, createLiveState, createTools } from "./equipment-details.js";
+import { createStationLoadings } from "./loading.js";
 import { createRefusal } from "./reasons.js";
 import { getStationName } from "./station-names.js";
 import { createTripList, createUnknownReadings, SHADOW_MODE_TEXT } from "./station-status.js";
@@ -121,7 +122,11 @@ function renderPanel() {
   updateChildren(
     element,
     createSelectionView(),
-    stationState && [createTripList(stationState), createUnknownReadings(stationState)],
+    stationState && [
+      createTripList(stationState),
+      createUnknownReadings(stationState),
+      createStationLoadings(stationState),
+    ],
   );
   const showsPreview = getCurrentVerdict() === flow?.preview || flow.permit?.state === "ISSUED";
   onSelectionChange({

@@ -81,7 +81,7 @@ function showConsole(user) {
 
   function onEvent(type, data) {
     if (type === "notice") {
-      if (data.resource.type === "switchRelease") {
+      if (["switchRelease", "sourceMark"].includes(data.resource.type)) {
         countRelease();
       } else {
         notices.showEvent(data);

@@ -1,7 +1,8 @@
 // Draws the stations and lines of the whole network. The style sheet derives all colors from data attributes.
 
 import { createSvgElement, formatConstant, formatStationUrl, setChildren } from "./dom.js";
-import { formatCount } from "./page-parts.js";
+import { getLoadingLevel } from "./loading.js";
+import { formatCount, formatPower } from "./page-parts.js";
 import { attachViewport } from "./viewport.js";
 
 const ISLAND_COLOR_COUNT = 6;
@@ -33,6 +34,7 @@ export function describeStation(station) {
     station.islands.at(-1) > 1 && `island ${station.islands.join(", ")}`,
     station.tripCount > 0 && formatCount(station.tripCount, "trip"),
     station.unsuppliedLoadCount > 0 && `${formatCount(station.unsuppliedLoadCount, "load")} off`,
+    station.unsuppliedPowerMw > 0 && formatPower(station.unsuppliedPowerMw),
     station.unknownLoadCount > 0 && `${formatCount(station.unknownLoadCount, "load")} unknown`,
     station.link === "FRESH" && station.unknownPointCount > 0 && formatCount(station.unknownPointCount, "bad reading"),
     station.hasEarth && "earth",
@@ -130,5 +132,12 @@ export function createNetworkDiagram(layout) {
     showStation: (station) => drawStation(stations.get(station.id), station),
     /** A line inside one station is not drawn. */
     showLine: (id, energization) => lines.get(id)?.setAttribute("data-state", energization),
+    showLoading(id, percent) {
+      const path = lines.get(id);
+      if (path) {
+        path.dataset.loading = getLoadingLevel(percent);
+        setChildren(path, percent >= 0 && createSvgElement("title", {}, `${id}: at most ${percent}% of its rating`));
+      }
+    },
   };
 }

@@ -2,9 +2,11 @@
 
 import { getResource } from "./api.js";
 import { createButton, createElement, createStationLink, setChildren, updateChildren } from "./dom.js";
+import { createElementLink } from "./element-names.js";
 import { createPoller } from "./live-data.js";
+import { createMostLoadedLines } from "./loading.js";
 import { createNetworkDiagram, describeStation, getIslandColor, getStationState } from "./network-diagram.js";
-import { createFigures, createPageLink, sumField } from "./page-parts.js";
+import { createFigures, createPageLink, formatPower, sumField } from "./page-parts.js";
 
 const LAYOUT_TIMEOUT_MS = 30_000;
 const PANEL_INTERVAL_MS = 500;
@@ -83,18 +85,23 @@ export function createOverviewPage() {
   const stations = new Map();
   const groups = new Map();
   let lines = new Map();
+  const percentsByLine = new Map();
   let modelHash = null;
   let diagram = null;
   let isPanelOutdated = false;
   const canvas = createElement("div", { class: "canvas" });
   const figures = createElement("div", { class: "title" });
   const groupList = createElement("div");
+  const loadingList = createElement("div", { class: "loadings" });
 
   function drawAll() {
     stations.forEach(diagram.showStation);
     for (const { id } of layout.lines) {
       diagram.showLine(id, lines.get(id) ?? "ENERGIZED");
     }
+    percentsByLine.forEach((percent, id) => {
+      diagram.showLoading(id, percent);
+    });
   }
 
   function renderPanel() {
@@ -113,11 +120,17 @@ export function createOverviewPage() {
       group.setMembers(memberships.get(key)?.map(({ station }) => station) ?? []);
     }
     updateChildren(
+      loadingList,
+      createMostLoadedLines(percentsByLine, (id) => createElementLink("LINE", id)),
+    );
+    const unsuppliedMw = sumField(all, "unsuppliedPowerMw");
+    updateChildren(
       figures,
       createFigures({
         Stations: all.length,
         Islands: islands.length,
         "Loads off": sumField(all, "unsuppliedLoadCount"),
+        ...(unsuppliedMw > 0 && { "Power off": formatPower(unsuppliedMw) }),
         "Loads unknown": sumField(all, "unknownLoadCount"),
         Trips: sumField(all, "tripCount"),
       }),
@@ -149,6 +162,10 @@ export function createOverviewPage() {
       for (const id of lines.keys()) {
         diagram?.showLine(id, "ENERGIZED");
       }
+      for (const id of percentsByLine.keys()) {
+        diagram?.showLoading(id);
+      }
+      percentsByLine.clear();
       stations.clear();
       lines = new Map();
     }
@@ -159,6 +176,10 @@ export function createOverviewPage() {
     for (const [id, energization] of Object.entries(overview.lines)) {
       lines.set(id, energization);
       diagram?.showLine(id, energization);
+    }
+    for (const [id, percent] of Object.entries(overview.lineLoadings ?? {})) {
+      percentsByLine.set(id, percent);
+      diagram?.showLoading(id, percent);
     }
     isPanelOutdated = true;
   }
@@ -177,6 +198,7 @@ export function createOverviewPage() {
     createElement("h2", {}, "Stations"),
     createElement("p", {}, createPageLink("Plan to restore supply", "plans", { tab: "Supply", scope: "grid" })),
     groupList,
+    loadingList,
     createElement("p", { class: "muted" }, "Positions follow the lines, not geography. Zoom in for names."),
   );
   return {

@@ -11,6 +11,11 @@ export function formatCount(count, noun) {
   return `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** Returns "7.5 MW" or "1,250 MW". */
+export function formatPower(powerMw) {
+  return `${powerMw.toLocaleString(undefined, { maximumFractionDigits: powerMw < 100 ? 1 : 0 })} MW`;
+}
+
 export function sumField(rows, field) {
   return rows.reduce((sum, row) => sum + row[field], 0);
 }

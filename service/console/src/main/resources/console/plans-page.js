@@ -8,6 +8,7 @@ import { createNote, formatUrl } from "./page-parts.js";
 import { createReasons } from "./reasons.js";
 import { createReleasesPage } from "./releases.js";
 import { createPlanNotes, createScheduleView, createStudy, createStudyPage } from "./schedule-view.js";
+import { createSourcesPage } from "./sources.js";
 import { STUDY_OPTIONS } from "./step-report.js";
 import { createSupplyStudy } from "./supply-plan.js";
 
@@ -21,9 +22,12 @@ const OUTAGE_FIELDS = [
   { name: "closeNormallyOpen", label: "Also close normally open ends", type: "checkbox" },
 ];
 
+const PERCENT_INPUT = { type: "number", min: 1, max: 100, step: "any" };
 const SUPPLY_FIELDS = [
   { name: "scope", label: "Restore supply to", options: { grid: "everything", station: "a station", load: "a load" } },
   { name: "name", label: "Name or id" },
+  { name: "maxStepPercent", label: "Largest step, % of capacity", placeholder: 10, ...PERCENT_INPUT },
+  { name: "maxIslandPercent", label: "Island load, % of capacity", placeholder: 90, ...PERCENT_INPUT },
 ];
 
 function createRequestForm(tab, fields, parameters) {
@@ -39,7 +43,7 @@ function createRequestForm(tab, fields, parameters) {
   const bindField = (field) =>
     createField({
       ...field,
-      ...(field.type ? { checked: parameters.has(field.name) } : { value: parameters.get(field.name) }),
+      ...(field.type === "checkbox" ? { checked: parameters.has(field.name) } : { value: parameters.get(field.name) }),
     });
   return createElement(
     "form",
@@ -122,9 +126,12 @@ export function createPlansPage({ parameters }) {
   if (parameters.has("device")) {
     return createStudyPage(createRemedyStudy(parameters));
   }
-  const { selectedName, element } = createTabs(["Equipment", "Supply", "Releases"], parameters);
+  const { selectedName, element } = createTabs(["Equipment", "Supply", "Releases", "Sources"], parameters);
   if (selectedName === "Releases") {
     return createReleasesPage(element, parameters);
+  }
+  if (selectedName === "Sources") {
+    return createSourcesPage(element, parameters);
   }
   const [fields, study] =
     selectedName === "Supply"

@@ -6,6 +6,8 @@ import { formatCount } from "./page-parts.js";
 import { getStationName } from "./station-names.js";
 
 const COLLAPSED_DEVICE_COUNT = 2;
+/** The number of loads that the message of a risk names. */
+const NAMED_LOAD_COUNT = 10;
 const SENTENCE_BOUNDARY = /(?<=\. )/;
 
 function createReadingItem(device, station, reading) {
@@ -91,6 +93,24 @@ export function createRefusal(verdict, remedy) {
       ),
     notes,
   ];
+}
+
+/** Returns what one further trip would cause after a preview, a schedule or a plan. */
+export function createRisks({ risks = [] }) {
+  return risks.map(({ kind, message, loads }) =>
+    createElement(
+      "div",
+      { class: "note risk", "data-kind": kind },
+      message,
+      loads.length > NAMED_LOAD_COUNT &&
+        createElement(
+          "details",
+          {},
+          createElement("summary", {}, `All ${loads.length} ids`),
+          createLongList(loads, Infinity),
+        ),
+    ),
+  );
 }
 
 /** Returns why a decision permits its command. */

@@ -92,7 +92,7 @@ export function createPlanNotes(title, notes) {
 
 let releaseCount = 0;
 
-/** Records a release or withdrawal. It arrives as a notice, which no page receives. */
+/** Records a release, a withdrawal or the mark of a source. It arrives as a notice, which no page receives. */
 export function countRelease() {
   releaseCount++;
 }

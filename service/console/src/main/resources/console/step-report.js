@@ -5,7 +5,7 @@ import { findOperatorObstacle, hasAuthority } from "./authority.js";
 import { createBadge, createElement, createStationLink } from "./dom.js";
 import { createElementLink } from "./element-names.js";
 import { createNote } from "./page-parts.js";
-import { createReasons } from "./reasons.js";
+import { createReasons, createRisks } from "./reasons.js";
 import { getStationName } from "./station-names.js";
 
 /** The options of a request for a check or a plan. */
@@ -61,7 +61,7 @@ function createRefusedStep(result) {
 }
 
 /** Returns the verdict on all steps with the reasons of each refused one, beginning with the unsafe step. */
-export function createConclusion({ safe, executable, steps }) {
+export function createConclusion({ safe, executable, steps, risks }) {
   const overridden = steps.filter((result) => result.needsOverride);
   const verdict = executable
     ? [createBadge("NEEDS_OVERRIDE"), ` for ${formatStepNumbers(overridden.map((result) => result.number))}`]
@@ -75,6 +75,7 @@ export function createConclusion({ safe, executable, steps }) {
     ),
     !executable && createRefusedStep(steps.at(-1)),
     overridden.map(createRefusedStep),
+    createRisks({ risks }),
   ];
 }
 

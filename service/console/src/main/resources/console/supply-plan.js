@@ -14,8 +14,11 @@ import {
   createPageLink,
   createProgress,
   formatCount,
+  formatPower,
   STATION_COLUMN,
+  sumField,
 } from "./page-parts.js";
+import { createRisks } from "./reasons.js";
 import { createReleaseTable } from "./releases.js";
 import { APPROVAL_FIELD, createPlanNotes, createStudy } from "./schedule-view.js";
 import { getStationName } from "./station-names.js";
@@ -24,20 +27,27 @@ import { createStepLink, STUDY_OPTIONS } from "./step-report.js";
 const PAGE_ROW_COUNT = 10;
 const COLLAPSED_ITEM_COUNT = 2;
 
+function createLoads(ids, powerMw) {
+  return [
+    powerMw > 0 && createElement("strong", {}, formatPower(powerMw)),
+    createLongList(createLoadLinks(ids), COLLAPSED_ITEM_COUNT),
+  ];
+}
+
 const ORDER_COLUMNS = {
   Order: (order) => order.number,
   Purpose: (order) => formatConstant(order.purpose),
   ...STATION_COLUMN,
   Steps: ({ steps }) => createLongList(steps.map(createStepLink), COLLAPSED_ITEM_COUNT),
   "Waits for": (order) => createElement("p", {}, order.waitsFor.join(", ")),
-  Restores: (order) => createLongList(createLoadLinks(order.restoredLoads), COLLAPSED_ITEM_COUNT),
+  Restores: (order) => createLoads(order.restoredLoads, order.restoredPowerMw),
   "": (order) => order.overrides.length > 0 && createBadge("NEEDS_OVERRIDE"),
 };
 
 const UNSUPPLIED_COLUMNS = {
   Cause: (group) => createBadge(group.cause),
   Explanation: (group) => createElement("p", {}, group.message),
-  Loads: (group) => createLongList(createLoadLinks(group.loads), COLLAPSED_ITEM_COUNT),
+  Loads: (group) => createLoads(group.loads, group.powerMw),
 };
 
 function createTable(title, columns, rows, actions) {
@@ -109,6 +119,9 @@ export function createSupplyStudy(parameters) {
         throw new Error(`Enter the name or id of a ${scope}.`);
       }
       const request = scope === "grid" ? {} : { [scope]: (await resolveElement([scope], name)).id };
+      for (const limit of ["maxStepPercent", "maxIslandPercent"].filter((key) => parameters.get(key))) {
+        request[limit] = Number(parameters.get(limit));
+      }
       const plan = await postQuery("/v1/supply-plans", request, STUDY_OPTIONS);
       const [openSwitches, storedOrders] = await Promise.all([
         getResource("/v1/open-switches"),
@@ -118,6 +131,7 @@ export function createSupplyStudy(parameters) {
       const { dark = [], unknown = [] } = Object.groupBy(plan.unsupplied, ({ cause }) =>
         cause === "UNKNOWN_READING" ? "unknown" : "dark",
       );
+      const darkMw = sumField(dark, "powerMw");
       const candidates = new Set(plan.releaseCandidates);
       const releases = createReleaseTable("Releases that would reach more loads", refresh);
       releases.showList({
@@ -129,15 +143,15 @@ export function createSupplyStudy(parameters) {
           "Loads restored": plan.restoredLoadCount,
           "Loads not restored": dark.flatMap((group) => group.loads).length,
           "Loads unknown": unknown.flatMap((group) => group.loads).length,
+          ...(plan.restoredPowerMw + darkMw > 0 && {
+            Restored: formatPower(plan.restoredPowerMw),
+            "Not restored": formatPower(darkMw),
+          }),
           Orders: plan.orders.length,
           "Can start at once": plan.orders.filter((order) => order.waitsFor.length === 0).length,
           Steps: plan.orders.flatMap((order) => order.steps).length,
         }),
-        createElement(
-          "p",
-          { class: "muted" },
-          "The plan checks topology, not loading or stability. Plan again after its orders have run.",
-        ),
+        createElement("p", { class: "muted" }, `${plan.notes[0]} Plan again after its orders have run.`),
         candidates.size > 0 &&
           createNote(
             `Releasing ${formatCount(candidates.size, "device")} would reach more loads. `,
@@ -150,6 +164,8 @@ export function createSupplyStudy(parameters) {
           plan.orders,
           plan.orders.length > 0 && createActions(findOperatorObstacle(), createStoreButton(plan.orders, duplicates)),
         ),
+        plan.risks?.length > 0 &&
+          createElement("section", {}, createElement("h2", {}, "After one further trip"), createRisks(plan)),
         createPlanNotes("Side effects", plan.sideEffects),
         createPlanNotes("Left undone", plan.undone),
         createTable("Loads that stay dark", UNSUPPLIED_COLUMNS, dark),

@@ -23,6 +23,7 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.SuspensionExpiry;
@@ -121,6 +122,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
             case Observation observation -> describeObservation(observation);
             case Tag tag -> describeTag(tag, request);
             case SwitchRelease release -> describeRelease(release, request);
+            case SourceMark mark -> describeSourceMark(mark);
             case SwitchingOrder order -> describeOrder(order, requester, request);
             case Alarm alarm -> describeAlarm(alarm);
             case MissedEvents missed ->
@@ -417,6 +419,25 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         request instanceof Request.ReleaseSwitches given
                                 ? formatJustification(given.justification())
                                 : ""));
+    }
+
+    private JournalRecord describeSourceMark(SourceMark mark) {
+        int source = model == null ? IdIndex.ABSENT : model.getSources().findIndex(mark.source());
+        return createRecord(
+                JournalRecord.Kind.RELEASE,
+                mark.unavailable() ? JournalEvent.WITHDRAWN : JournalEvent.RELEASED,
+                mark.user(),
+                List.of(mark.station()),
+                List.of(mark.source()),
+                null,
+                joinSentences(
+                        "Source %s is %s as unavailable to supply plans."
+                                .formatted(
+                                        model == null || source == IdIndex.ABSENT
+                                                ? mark.source()
+                                                : model.getSources().getName(source),
+                                        mark.unavailable() ? "marked" : "no longer marked"),
+                        formatJustification(mark.justification())));
     }
 
     private JournalRecord describeOrder(SwitchingOrder order, @Nullable String requester, @Nullable Request request) {

@@ -82,6 +82,22 @@ class JournalTest {
     }
 
     @Test
+    void recordsTheMarksOfASource() {
+        String source = MODEL.getSources().getId(0);
+        interlock.submitRequest("alice", new Request.MarkSource(null, source, true, "turbine fault"));
+        interlock.submitRequest("bob", new Request.MarkSource(null, source, false, "repaired"));
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL))
+                .filteredOn(record -> record.devices().contains(source))
+                .extracting(record -> record.event() + " " + record.user() + ": " + record.text())
+                .containsExactly(
+                        "WITHDRAWN alice: Source " + source
+                                + " is marked as unavailable to supply plans. Justification: turbine fault",
+                        "RELEASED bob: Source " + source
+                                + " is no longer marked as unavailable to supply plans. Justification: repaired");
+    }
+
+    @Test
     void recordsAnIncidentInOrderWithItsUsersAndJustifications() {
         runIncident();
 

@@ -13,8 +13,10 @@ import io.interlock.core.api.PilotReport;
 import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.schedule.SourceStatus;
 import io.vertx.core.http.HttpMethod;
 import java.io.OutputStream;
 import java.util.List;
@@ -78,6 +80,17 @@ public final class FieldSupervision {
 
     public CompletableFuture<SwitchRelease> releaseSwitches(Request.ReleaseSwitches request) {
         return caller.postJson("/v1/switch-releases", request, SwitchRelease.class);
+    }
+
+    /** Returns the sources of {@code station}, or of all stations if it is null. */
+    public CompletableFuture<List<SourceStatus>> listSources(@Nullable String station) {
+        return caller.getList(
+                "/v1/sources" + encodeQuery(station == null ? Map.of() : Map.of("station", station)),
+                SourceStatus[].class);
+    }
+
+    public CompletableFuture<SourceMark> markSource(Request.MarkSource request) {
+        return caller.postJson("/v1/source-marks", request, SourceMark.class);
     }
 
     public CompletableFuture<PilotReport> getPilotReport() {

@@ -158,6 +158,11 @@ public final class ProposalReviewer {
                             .formatted(diff.changeCount(), diff.findingCount(), MAX_MODEL_ENTRY_COUNT));
         }
         diff.findings().forEach(finding -> sideEffects.add(finding.message()));
+        state.getSourceMarks().stream()
+                .limit(MAX_MODEL_ENTRY_COUNT)
+                .forEach(mark -> sideEffects.add(
+                        "%s has marked source %s as unavailable. The new model must keep its id and station, and the mark remains."
+                                .formatted(mark.user(), mark.source())));
     }
 
     private String describeSensor(String sensor) {

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.OrderRequest.HandOverOrder.class, name = "handOverOrder"),
     @JsonSubTypes.Type(value = Request.OrderRequest.ResumeOrder.class, name = "resumeOrder"),
     @JsonSubTypes.Type(value = Request.OrderRequest.CancelOrder.class, name = "cancelOrder"),
-    @JsonSubTypes.Type(value = Request.NoOperation.class, name = "noOperation")
+    @JsonSubTypes.Type(value = Request.NoOperation.class, name = "noOperation"),
+    @JsonSubTypes.Type(value = Request.MarkSource.class, name = "markSource")
 })
 public sealed interface Request {
     /** Returns the idempotency key. Only commands and dispatches require one. */
@@ -342,4 +343,9 @@ public sealed interface Request {
             this(requestId, devices, withdraw, networkVersion, justification, null);
         }
     }
+
+    /** Marks a source as unavailable to supply plans, or ends that. Yields a {@link SourceMark}. */
+    @SinceLevel(5)
+    record MarkSource(@Nullable String requestId, String source, boolean unavailable, String justification)
+            implements Request {}
 }

@@ -23,7 +23,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = MembershipChange.class, name = "membershipChange"),
     @JsonSubTypes.Type(value = SuspensionExpiry.class, name = "suspensionExpiry"),
     @JsonSubTypes.Type(value = MissedEvents.class, name = "missedEvents"),
-    @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
+    @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement"),
+    @JsonSubTypes.Type(value = SourceMark.class, name = "sourceMark")
 })
 public sealed interface Resource
         permits Decision,
@@ -45,4 +46,5 @@ public sealed interface Resource
                 MembershipChange,
                 SuspensionExpiry,
                 MissedEvents,
-                Acknowledgement {}
+                Acknowledgement,
+                SourceMark {}

@@ -14,4 +14,10 @@ public record WhatIfResult(
         List<String> notes,
         List<ColorChange> colorChanges,
         int omittedColorChangeCount,
-        List<String> loadsLost) {}
+        List<String> loadsLost,
+        List<Risk> risks) {
+    public WhatIfResult withRisks(List<Risk> newRisks) {
+        return new WhatIfResult(
+                outcome, networkVersion, reasons, notes, colorChanges, omittedColorChangeCount, loadsLost, newRisks);
+    }
+}

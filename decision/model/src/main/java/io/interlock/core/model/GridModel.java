@@ -94,10 +94,7 @@ public final class GridModel {
         nodeLoads = new IndexGroups(nodes.size(), loads.size(), load -> loadNodes[load]);
         nodeCustomers = new IndexGroups(
                 nodes.size(), loads.size(), load -> isCustomer(load) ? loadNodes[load] : IdIndex.ABSENT);
-        nodeSources = new IndexGroups(
-                nodes.size(),
-                sources.size(),
-                source -> nodes.findIndex(definition.sources().get(source).node()));
+        nodeSources = new IndexGroups(nodes.size(), sources.size(), this::getSourceNode);
         definition
                 .sources()
                 .forEach(source -> (source.gridFollowing() ? followingSourceNodes : formingSourceNodes)
@@ -258,6 +255,17 @@ public final class GridModel {
         return !definition.loads().get(load).shunt();
     }
 
+    /** Returns the sum of the positive {@code activePowerMw} of the loads at {@code node}. */
+    public double getNodeDemandMw(int node) {
+        double sumMw = 0;
+        IntList members = getNodeLoads(node);
+        for (int index = 0; index < members.size(); index++) {
+            Double powerMw = definition.loads().get(members.getInt(index)).activePowerMw();
+            sumMw += powerMw == null ? 0 : Math.max(0, powerMw);
+        }
+        return sumMw;
+    }
+
     /** Returns the loads at {@code node} that are customers. */
     public IntList getNodeCustomers(int node) {
         return nodeCustomers.getMembers(node);
@@ -266,6 +274,10 @@ public final class GridModel {
     /** Returns what the sensor {@code point} reads at nominal voltage. */
     public double getSensorNominalKv(int point) {
         return definition.voltageSensors().get(point - getSwitchCount()).computeNominalKv(getNode(getNode1(point)));
+    }
+
+    public int getSourceNode(int source) {
+        return nodes.findIndex(definition.sources().get(source).node());
     }
 
     /** Returns the sources at {@code node}, whether grid-forming or grid-following. */

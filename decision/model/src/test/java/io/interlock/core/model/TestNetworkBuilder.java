@@ -89,6 +89,16 @@ public final class TestNetworkBuilder {
         return addNodes(node);
     }
 
+    public TestNetworkBuilder addSource(String id, String node, double maxPowerMw) {
+        builder.addSource(new Source(id, null, node, null, false, maxPowerMw));
+        return addNodes(node);
+    }
+
+    public TestNetworkBuilder addLoad(String id, String node, double activePowerMw, Integer priority) {
+        builder.addLoad(new Load(id, null, node, false, activePowerMw, priority));
+        return addNodes(node);
+    }
+
     public TestNetworkBuilder addFollowingSource(String id, String node) {
         builder.addSource(new Source(id, null, node, null, true));
         return addNodes(node);

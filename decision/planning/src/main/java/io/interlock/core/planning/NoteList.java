@@ -46,13 +46,9 @@ public final class NoteList {
     NoteList addElements(PlanNote.Kind kind, String subject, Stream<Element> stream) {
         List<Element> elements = stream.toList();
         if (!elements.isEmpty()) {
-            String names =
-                    elements.stream().limit(MAX_NAME_COUNT).map(Element::name).collect(Collectors.joining(", "));
-            String rest =
-                    elements.size() > MAX_NAME_COUNT ? " and " + (elements.size() - MAX_NAME_COUNT) + " more" : "";
             notes.add(new PlanNote(
                     kind,
-                    subject + ": " + names + rest + ".",
+                    subject + ": " + joinNames(elements.stream().map(Element::name), elements.size()) + ".",
                     elements.stream().map(Element::id).toList()));
         }
         return this;
@@ -62,5 +58,11 @@ public final class NoteList {
         return new Element(
                 model.getNodes().getId(node),
                 model.getNodes().getName(node) + " at " + model.getStations().getName(model.getNodeStation(node)));
+    }
+
+    /** Joins the first ten of {@code count} names. */
+    static String joinNames(Stream<String> names, int count) {
+        return names.limit(MAX_NAME_COUNT).collect(Collectors.joining(", "))
+                + (count > MAX_NAME_COUNT ? " and " + (count - MAX_NAME_COUNT) + " more" : "");
     }
 }

@@ -33,7 +33,7 @@ public final class OrderStudies {
         if (order.stopReason() != null) {
             report = reportStop(state, order);
         } else if (nextIndex == order.stepCount()) {
-            report = new ScheduleReport(state.getVersion(), true, true, null, List.of());
+            report = new ScheduleReport(state.getVersion(), true, true, null, List.of(), List.of());
         } else {
             report = ScheduleChecker.checkRemainingSteps(state, order.steps(), nextIndex, permits);
         }
@@ -82,7 +82,7 @@ public final class OrderStudies {
         Reason reason = Reason.of(ReasonCode.TAGGED, "The order has stopped. " + order.stopReason());
         String station = state.getPointStatus(step.device()).station();
         var result = new ScheduleReport.StepResult(index + 1, step, station, Outcome.REFUSED, List.of(reason), false);
-        return new ScheduleReport(state.getVersion(), false, false, index + 1, List.of(result));
+        return new ScheduleReport(state.getVersion(), false, false, index + 1, List.of(result), List.of());
     }
 
     private static List<PlanNote> listSideEffects(InterlockState state, ScheduleReport report) {

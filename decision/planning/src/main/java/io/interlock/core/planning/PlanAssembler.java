@@ -2,6 +2,7 @@ package io.interlock.core.planning;
 
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -9,13 +10,13 @@ import java.util.stream.Stream;
 
 /** Turns the steps of a {@link PlanBuilder} into a {@link Plan} with side effects and a reversal. */
 public final class PlanAssembler {
-    private final long networkVersion;
+    private final InterlockState state;
     private final PlanBuilder plan;
     private final SideEffects sideEffects;
 
     /** Creates an assembler for {@code plan}, which must have no step yet. */
-    public PlanAssembler(long networkVersion, PlanBuilder plan) {
-        this.networkVersion = networkVersion;
+    public PlanAssembler(InterlockState state, PlanBuilder plan) {
+        this.state = state;
         this.plan = plan;
         sideEffects = new SideEffects(plan);
     }
@@ -34,7 +35,7 @@ public final class PlanAssembler {
                     plan.getUndone().stream().skip(undone.size()).toList());
         });
         return new Plan(
-                networkVersion,
+                state.getVersion(),
                 true,
                 PlannedStep.toScheduleSteps(plan.getModel(), steps),
                 PlannedStep.listOverrides(steps),
@@ -46,12 +47,13 @@ public final class PlanAssembler {
                         .toList(),
                 effects,
                 undone,
-                steps.isEmpty() ? null : reversal);
+                steps.isEmpty() ? null : reversal,
+                Risks.assessStudy(state, plan.getStudy()));
     }
 
     public Plan assembleFailure(PlanBuilder.Obstacle obstacle, List<PlanNote> notes) {
         return new Plan(
-                networkVersion,
+                state.getVersion(),
                 false,
                 List.of(),
                 List.of(),
@@ -60,6 +62,7 @@ public final class PlanAssembler {
                 notes.stream().map(PlanNote::message).toList(),
                 List.of(),
                 notes,
-                null);
+                null,
+                List.of());
     }
 }

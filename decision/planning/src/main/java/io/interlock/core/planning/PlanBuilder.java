@@ -79,6 +79,10 @@ public final class PlanBuilder {
         return steps.size();
     }
 
+    public PlannedStep getStep(int index) {
+        return steps.get(index);
+    }
+
     public List<PlannedStep> getStepsFrom(int firstStep) {
         return List.copyOf(steps.subList(firstStep, steps.size()));
     }

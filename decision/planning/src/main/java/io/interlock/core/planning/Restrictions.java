@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.network.Feature.HOLD;
 
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
@@ -60,6 +61,11 @@ public final class Restrictions {
 
     public boolean hasOutstandingPermit(int device) {
         return !state.getTopology().getOutstanding(device).isEmpty();
+    }
+
+    /** Returns null unless an operator has marked {@code source} as unavailable. */
+    public @Nullable SourceMark findSourceMark(int source) {
+        return state.findSourceMark(model.getSources().getId(source));
     }
 
     public List<Tag> getTags() {

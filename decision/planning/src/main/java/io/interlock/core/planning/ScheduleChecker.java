@@ -96,12 +96,18 @@ public final class ScheduleChecker {
                 firstUnsafeStep = number;
             }
             if (!isExecutable) {
-                return new ScheduleReport(state.getVersion(), false, false, firstUnsafeStep, List.copyOf(results));
+                return new ScheduleReport(
+                        state.getVersion(), false, false, firstUnsafeStep, List.copyOf(results), List.of());
             }
             study.applyCommand(command);
         }
         return new ScheduleReport(
-                state.getVersion(), firstUnsafeStep == null, true, firstUnsafeStep, List.copyOf(results));
+                state.getVersion(),
+                firstUnsafeStep == null,
+                true,
+                firstUnsafeStep,
+                List.copyOf(results),
+                Risks.assessStudy(state, study));
     }
 
     /** Returns the commands of {@code steps}, or throws {@link RejectedException} with the number of the invalid step. */

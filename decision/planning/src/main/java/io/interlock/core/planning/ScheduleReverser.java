@@ -33,7 +33,7 @@ public final class ScheduleReverser {
     }
 
     private static Plan reverseSchedule(InterlockState state, PlanBuilder plan, Schedule schedule) {
-        PlanAssembler assembler = new PlanAssembler(state.getVersion(), plan);
+        PlanAssembler assembler = new PlanAssembler(state, plan);
         ReversalPlanner reversal =
                 new ReversalPlanner(plan, ScheduleChecker.resolveSteps(plan.getStudy(), schedule.steps()));
         reversal.reverseCommands();

@@ -68,7 +68,7 @@ public final class SideEffects {
                 .toList();
     }
 
-    private BitSet markNewlyEnergized() {
+    public BitSet markNewlyEnergized() {
         BitSet energized = plan.getStudy().copyEnergizedNodes();
         energized.andNot(energizedBefore);
         return energized;

@@ -20,6 +20,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
@@ -82,6 +83,7 @@ public final class InterlockState implements OrderContext {
     OrderTable orders = new OrderTable(List.of(), List.of(), FormatLevel.OLDEST);
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
     OwnershipTable ownership = new OwnershipTable(null);
+    TimedTable<SourceMark> sourceMarks = new TimedTable<>(SourceMark::source, mark -> TimedTable.NEVER);
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
     long incarnation;
@@ -129,6 +131,7 @@ public final class InterlockState implements OrderContext {
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
         snapshot.proposals().forEach(state.proposals::putValue);
+        snapshot.sourceMarks().forEach(state.sourceMarks::putValue);
         state.settings = snapshot.settings();
         NetworkTables.Snapshot network = snapshot.network();
         if (network != null) {
@@ -169,7 +172,8 @@ public final class InterlockState implements OrderContext {
                 proxyTable.getRecentDispatches(),
                 modelVersion,
                 restoreLogTimeMs,
-                ownership.createSnapshot());
+                ownership.createSnapshot(),
+                sourceMarks.getValues());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
@@ -209,6 +213,7 @@ public final class InterlockState implements OrderContext {
         supervision = source.supervision == null ? null : source.supervision.copy();
         overrides = source.overrides.copy();
         proposals = source.proposals.copy();
+        sourceMarks = source.sourceMarks.copy();
         tables = sourceTables;
     }
 
@@ -557,6 +562,15 @@ public final class InterlockState implements OrderContext {
 
     public List<SensorOutage> getSensorOutages() {
         return getTables().outages().getValues();
+    }
+
+    /** Returns null unless an operator has marked the source {@code sourceId} as unavailable. */
+    public @Nullable SourceMark findSourceMark(String sourceId) {
+        return sourceMarks.findValue(sourceId);
+    }
+
+    public List<SourceMark> getSourceMarks() {
+        return sourceMarks.getValues();
     }
 
     public UserDirectory getUserDirectory() {

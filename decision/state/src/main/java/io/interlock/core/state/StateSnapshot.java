@@ -3,6 +3,7 @@ package io.interlock.core.state;
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
@@ -42,4 +43,5 @@ public record StateSnapshot(
         @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches,
         @SinceLevel(value = 4, omittable = true) long modelVersion,
         @SinceLevel(value = 4, omittable = true) @Nullable Long restoreLogTimeMs,
-        @SinceLevel(value = 5, omittable = true) OwnershipTable.@Nullable Snapshot ownership) {}
+        @SinceLevel(value = 5, omittable = true) OwnershipTable.@Nullable Snapshot ownership,
+        @SinceLevel(5) List<SourceMark> sourceMarks) {}

@@ -148,6 +148,7 @@ final class GridSummary {
         boolean hasEarth = false;
         int unsuppliedLoadCount = 0;
         int unknownLoadCount = 0;
+        double unsuppliedPowerMw = 0;
         for (int node = model.getFirstNode(station); node < model.getFirstNode(station + 1); node++) {
             Energization energization = getEnergization(node);
             if (energization != Energization.ENERGIZED) {
@@ -155,6 +156,8 @@ final class GridSummary {
                         coloring.isEarthed(node) && coloring.deriveColor(node).equals(EARTHED);
                 int loadCount = model.getNodeCustomers(node).size();
                 unsuppliedLoadCount += energization == Energization.DEAD ? loadCount : 0;
+                unsuppliedPowerMw +=
+                        energization == Energization.DEAD && loadCount > 0 ? model.getNodeDemandMw(node) : 0;
                 unknownLoadCount += energization == Energization.UNKNOWN ? loadCount : 0;
             }
         }
@@ -170,6 +173,7 @@ final class GridSummary {
                 hasEarth,
                 unsuppliedLoadCount,
                 unknownLoadCount,
-                tripCount);
+                tripCount,
+                unsuppliedPowerMw);
     }
 }

@@ -34,6 +34,7 @@ public final class GridView {
     private @Nullable Coloring coloring;
     private @Nullable List<StationLink> links;
     private @Nullable GridSummary summary;
+    private int @Nullable [] linePercents;
 
     public GridView(InterlockState source) {
         this(source, null);
@@ -108,7 +109,24 @@ public final class GridView {
                 base == null,
                 state.getEncodedModel().hash(),
                 getSummary().listChangedStations(baseSummary),
-                getSummary().listChangedLines(baseSummary));
+                getSummary().listChangedLines(baseSummary),
+                listChangedLoadings(base));
+    }
+
+    private Map<String, Integer> listChangedLoadings(@Nullable GridView base) {
+        int[] percents = getLinePercents();
+        Map<String, Integer> changed = new LinkedHashMap<>();
+        for (int line = 0; line < percents.length; line++) {
+            if (percents[line] != (base == null ? GridOverview.UNKNOWN_LOADING : base.getLinePercents()[line])) {
+                changed.put(model.getDefinition().lines().get(line).id(), percents[line]);
+            }
+        }
+        return changed;
+    }
+
+    private int[] getLinePercents() {
+        linePercents = linePercents == null ? new MeasuredLoadings(state).computeLinePercents() : linePercents;
+        return linePercents;
     }
 
     public List<StationLink> getLinks(@Nullable GridView base) {

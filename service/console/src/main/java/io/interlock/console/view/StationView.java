@@ -65,7 +65,8 @@ public final class StationView {
                 view.lastKnown,
                 view.tagSections,
                 state.getCommissioning(stationId).isShadow(),
-                view.trips);
+                view.trips,
+                new MeasuredLoadings(state).listStationLoadings(station));
     }
 
     /** Returns null unless the switch {@code device} is open after a trip. */

@@ -30,7 +30,7 @@ public record JournalRecord(
         MOVEMENT,
         OBSERVATION,
         TAG,
-        /** The release of open switches for plans and orders, or its withdrawal. */
+        /** The release of open switches or sources for plans and orders, or its withdrawal. */
         RELEASE,
         ORDER,
         ALARM,

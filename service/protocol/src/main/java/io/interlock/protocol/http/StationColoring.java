@@ -9,6 +9,7 @@ import io.interlock.core.api.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that the diagram of a station shows, at one version. Maps are keyed by section id and by point id.
  *
@@ -29,7 +30,21 @@ public record StationColoring(
         Map<String, LastKnownValue> lastKnown,
         Map<String, String> tagSections,
         boolean shadow,
-        List<Trip> trips) {
+        List<Trip> trips,
+        List<Loading> loadings) {
+    /**
+     * A line or transformer with a rating, and an end at this station.
+     *
+     * @param powerMw that of its most loaded measured end, to 0.1 MW; null if no end has a current measurement
+     * @param ratingMw that of the same end
+     */
+    public record Loading(
+            SearchHit.Kind kind,
+            String id,
+            String name,
+            @Nullable Double powerMw,
+            double ratingMw) {}
+
     /** A breaker that is open after a trip. {@code circuit} names its line, transformer or load, or is empty. */
     public record Trip(String device, String circuit, long wallTimeMs) {}
 
@@ -41,6 +56,7 @@ public record StationColoring(
                 && readings.equals(other.readings)
                 && permits.equals(other.permits)
                 && tags.equals(other.tags)
+                && loadings.equals(other.loadings)
                 && trips.equals(other.trips)
                 && sensorsOutOfService.equals(other.sensorsOutOfService)
                 && getLastKnownReadings().equals(other.getLastKnownReadings());

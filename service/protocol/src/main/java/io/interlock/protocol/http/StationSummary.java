@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsuppliedLoadCount the customer loads that are dead
  * @param unknownLoadCount the customer loads whose supply depends on an unknown reading
  * @param tripCount the tripped breakers that are still open
+ * @param unsuppliedPowerMw the {@code activePowerMw} of the dead customer loads
  */
 public record StationSummary(
         String id,
@@ -27,4 +28,5 @@ public record StationSummary(
         boolean hasEarth,
         int unsuppliedLoadCount,
         int unknownLoadCount,
-        int tripCount) {}
+        int tripCount,
+        double unsuppliedPowerMw) {}

@@ -28,7 +28,17 @@ class ScheduleFilesTest {
         assertThat(parseText(SPREADSHEET)).isEqualTo(EXPECTED);
         assertThat(parseText(Json.format(EXPECTED))).isEqualTo(EXPECTED);
         assertThat(parseText(Json.format(new Plan(
-                        1, true, EXPECTED.steps(), List.of(), null, List.of(), List.of(), List.of(), List.of(), null))))
+                        1,
+                        true,
+                        EXPECTED.steps(),
+                        List.of(),
+                        null,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        List.of()))))
                 .isEqualTo(EXPECTED);
     }
 
@@ -39,7 +49,8 @@ class ScheduleFilesTest {
         assertThatThrownBy(() -> parseText("device,action,synchronize\nQ0,close,maybe"))
                 .hasMessageContaining("\"maybe\"");
         assertThatThrownBy(() -> parseText(Json.format(new Plan(
-                        1, false, List.of(), List.of(), "a tag", List.of(), List.of(), List.of(), List.of(), null))))
+                        1, false, List.of(), List.of(), "a tag", List.of(), List.of(), List.of(), List.of(), null,
+                        List.of()))))
                 .hasMessageContaining("a tag");
     }
 

@@ -83,6 +83,8 @@ class ApiContractTest {
         callOperation("post", "/v1/reversals", "", "operator", "{'steps':[{'device':'Q9','action':'OPEN'}]}");
         callOperation("post", "/v1/remedies", "", "operator", "{'device':'Q9','action':'OPEN'}");
         callOperation("post", "/v1/supply-plans", "", "operator", "{}");
+        callOperation(
+                "post", "/v1/source-marks", "", "operator", "{'source':'G','unavailable':true,'justification':'j'}");
         callOperation("post", "/v1/switch-releases", "", "operator", "{'devices':['Q0'],'justification':'j'}");
         callOperation("post", "/v1/plans", "", "operator", "{'goal':'RESTORE','equipment':'BUSBAR','id':'n2'}");
         callOperation(

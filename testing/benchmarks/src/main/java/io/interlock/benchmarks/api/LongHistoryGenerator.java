@@ -126,7 +126,8 @@ public final class LongHistoryGenerator {
                 state.recentDispatches(),
                 0,
                 null,
-                state.ownership()));
+                state.ownership(),
+                state.sourceMarks()));
         long ageMs = endTimeMs - computeWallTimeMs(version + offset);
         history.addCheckpoint(
                 version + offset, checkpoints.lastEntry().getValue().logTimeMs() - ageMs, bytes);

@@ -9,11 +9,11 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.schedule.PlanRequest;
-import io.interlock.core.decider.StateQueries;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
+import io.interlock.core.planning.Risks;
 import io.interlock.core.planning.outage.Planner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
@@ -65,7 +65,7 @@ public final class ReadTimings {
     private void timeReads() {
         timeRead("preview", 300, state -> {
             Switch device = drawElement(model.switches());
-            return StateQueries.previewCommand(
+            return Risks.previewCommand(
                     state, new WhatIfRequest(device.id(), selectAction(device), false, null, false));
         });
         timeRead("station view", 100, state -> StationView.describeStation(state, drawStation()));

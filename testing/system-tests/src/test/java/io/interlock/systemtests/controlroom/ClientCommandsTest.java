@@ -28,6 +28,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -206,6 +207,18 @@ class ClientCommandsTest {
         assertThat(runCommand(0, "plan supply --load S3.F1")).contains("0 orders", "has tripped", "topology only");
         runCommand(2, "trips release --justification patrolled");
         runCommand(0, "trips release S3.33.F1.Q0 --justification patrolled");
+        runCommand(2, "plan supply --max-step-percent 0");
+        runCommand(2, "sources mark-unavailable nonexistent --justification fault");
+        String source = cluster.openSession("operator1")
+                .getSupervision()
+                .listSources(null)
+                .join()
+                .getFirst()
+                .id();
+        runCommand(0, "sources mark-unavailable " + source.toLowerCase(Locale.ROOT) + " --justification turbine");
+        assertThat(runCommand(0, "sources")).contains(": turbine");
+        runCommand(0, "sources mark-available " + source + " --justification repaired");
+        assertThat(runCommand(0, "sources")).contains(source).doesNotContain("turbine");
         Files.writeString(directory.resolve("supply.json"), runCommand(0, "plan supply --load S3.F1 --json"));
         assertThat(runCommand(2, "schedule run @supply.json --order 2")).contains("no order 2");
         assertThat(runCommand(0, "schedule run @supply.json --order 1")).contains("1. CLOSE S3.33.F1.Q0: COMPLETED");

@@ -65,6 +65,7 @@ public final class CheckCommand extends ClientCommand {
         if (!result.loadsLost().isEmpty()) {
             effects.add("  Loads lost: " + String.join(", ", nameLoads(session, result.loadsLost())));
         }
+        TextFormats.formatRisks(result.risks()).forEach(effects::add);
         return Stream.concat(TextFormats.formatVerdict(headline, result.reasons(), result.notes()), effects.stream());
     }
 

@@ -58,11 +58,25 @@ public final class PlanCommand extends ClientCommand {
     int planSupply(
             @Option(names = "--load", paramLabel = "ID", description = "Only this load.") @Nullable String load,
             @Option(names = "--station", paramLabel = "ID", description = "Only this station.") @Nullable
-                    String station) {
+                    String station,
+            @Option(
+                            names = "--max-step-percent",
+                            paramLabel = "PERCENT",
+                            description = "The share of its island's capacity that one step may pick up. Default: 10.")
+                    @Nullable
+                    Double maxStepPercent,
+            @Option(
+                            names = "--max-island-percent",
+                            paramLabel = "PERCENT",
+                            description = "The share of its capacity up to which an island is loaded. Default: 90.")
+                    @Nullable
+                    Double maxIslandPercent) {
         return printReply(
                 session -> session.createSupplyPlan(new SupplyRequest(
                         names.getOptionalId(SearchHit.Kind.LOAD, load),
-                        names.getOptionalId(SearchHit.Kind.STATION, station))),
+                        names.getOptionalId(SearchHit.Kind.STATION, station),
+                        maxStepPercent,
+                        maxIslandPercent)),
                 PlanTexts::formatSupplyPlan);
     }
 

@@ -32,7 +32,9 @@ final class PlanTexts {
                 .filter(note -> plan.reasons().stream().map(Reason::message).noneMatch(note::equals))
                 .toList();
         return Stream.concat(
-                TextFormats.formatVerdict(headline, plan.reasons(), notes),
+                Stream.concat(
+                        TextFormats.formatVerdict(headline, plan.reasons(), notes),
+                        TextFormats.formatRisks(plan.risks())),
                 formatSteps(plan.steps(), plan.overrides()));
     }
 
@@ -55,16 +57,18 @@ final class PlanTexts {
     }
 
     static Stream<String> formatSupplyPlan(SupplyPlan plan) {
-        String headline = "Plan of %d orders at version %d: %d loads restored, %d without a certain supply"
+        String headline = "Plan of %d orders at version %d: %d loads restored%s, %d without a certain supply"
                 .formatted(
                         plan.orders().size(),
                         plan.networkVersion(),
                         plan.restoredLoadCount(),
+                        formatPower(plan.restoredPowerMw()),
                         plan.unsupplied().stream()
                                 .mapToInt(group -> group.loads().size())
                                 .sum());
         List<String> lines = new ArrayList<>(
                 TextFormats.formatVerdict(headline, List.of(), plan.notes()).toList());
+        TextFormats.formatRisks(plan.risks()).forEach(lines::add);
         for (SupplyPlan.PlannedOrder order : plan.orders()) {
             lines.add("Order %d: %s (%d loads); %s"
                     .formatted(
@@ -78,11 +82,12 @@ final class PlanTexts {
         }
         for (SupplyPlan.UnsuppliedLoads group : plan.unsupplied()) {
             int omittedCount = group.loads().size() - MAX_PRINTED_LOADS;
-            lines.add("Not supplied [%s]: %s%s. %s"
+            lines.add("Not supplied [%s]: %s%s%s. %s"
                     .formatted(
                             group.cause(),
                             joinValues(group.loads().stream().limit(MAX_PRINTED_LOADS)),
                             omittedCount > 0 ? " and " + omittedCount + " more" : "",
+                            formatPower(group.powerMw()),
                             group.message()));
         }
         if (!plan.releaseCandidates().isEmpty()) {
@@ -112,5 +117,10 @@ final class PlanTexts {
 
     private static String joinValues(Stream<?> values) {
         return values.map(String::valueOf).collect(Collectors.joining(", "));
+    }
+
+    /** A model without {@code activePowerMw} yields 0. */
+    private static String formatPower(double powerMw) {
+        return powerMw > 0 ? String.format(Locale.ROOT, " (%.1f MW)", powerMw) : "";
     }
 }

@@ -166,6 +166,6 @@ abstract class SteppingCommand extends ClientCommand {
                         .formatted(report.networkVersion())
                 : "The schedule is %s at version %d."
                         .formatted(report.safe() ? "safe" : "UNSAFE", report.networkVersion());
-        return Stream.concat(stepLines, Stream.of(conclusion));
+        return Stream.concat(Stream.concat(stepLines, TextFormats.formatRisks(report.risks())), Stream.of(conclusion));
     }
 }

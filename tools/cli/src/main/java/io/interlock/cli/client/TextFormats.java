@@ -6,6 +6,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reason;
+import io.interlock.core.api.Risk;
 import io.interlock.core.api.SectionColor;
 import io.interlock.protocol.codec.AdminActionTexts;
 import java.util.ArrayList;
@@ -65,5 +66,9 @@ final class TextFormats {
 
     static String formatColor(SectionColor color) {
         return (color.certainty() == Certainty.POSSIBLE ? "possibly " : "") + color.color();
+    }
+
+    static Stream<String> formatRisks(List<Risk> risks) {
+        return risks.stream().map(risk -> "  Risk: " + risk.message());
     }
 }

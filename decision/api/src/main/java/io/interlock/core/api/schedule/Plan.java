@@ -1,6 +1,7 @@
 package io.interlock.core.api.schedule;
 
 import io.interlock.core.api.Reason;
+import io.interlock.core.api.Risk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sideEffects what the steps change besides the goal
  * @param undone what the steps leave undone
  * @param reversal the return to the present state after the steps; null without steps
+ * @param risks those of the state after the steps
  */
 public record Plan(
         long networkVersion,
@@ -26,7 +28,8 @@ public record Plan(
         List<String> notes,
         List<PlanNote> sideEffects,
         List<PlanNote> undone,
-        @Nullable Reversal reversal) {
+        @Nullable Reversal reversal,
+        List<Risk> risks) {
     /** The overridable refusal of the step with the number {@code step}, counted from 1. */
     public record RequiredOverride(int step, List<Reason> reasons) {}
 

@@ -93,7 +93,8 @@ public final class CommandDecider {
                 List.copyOf(notes),
                 preview.colorChanges(),
                 preview.omittedChangeCount(),
-                preview.loadsLost());
+                preview.loadsLost(),
+                List.of());
     }
 
     EntryContent.Answer decideCommand(User user, Request.Command request) {

@@ -3,7 +3,9 @@ package io.interlock.core.decider.request;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.InterlockState;
@@ -17,7 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
-/** Rejects a model that would lose a dispatched command, a rule mode, a trip, an address suspicion or the protection of a tag, or redirect an order. */
+/** Rejects a model that would lose a dispatched command, a rule mode, a trip, an address suspicion, the mark of a source or the protection of a tag, or redirect an order. */
 final class ModelUpdateValidator {
     private final InterlockState state;
     private final CompiledModel current;
@@ -68,6 +70,19 @@ final class ModelUpdateValidator {
                 .filter(device -> migration.getUnmovedPoint(device) == IdIndex.ABSENT)
                 .forEach(this::validateMovedSwitch);
         state.getOrders().getOrders().forEach(this::validateOrder);
+        state.getSourceMarks().forEach(this::validateSourceMark);
+    }
+
+    /** A removal may be a renaming, after which plans would use the source again. */
+    private void validateSourceMark(SourceMark mark) {
+        GridModel model = next.getGrid();
+        int source = model.getSources().findIndex(mark.source());
+        if (source == IdIndex.ABSENT
+                || !model.getNode(model.getSourceNode(source)).station().equals(mark.station())) {
+            throw RejectedException.createConflict(
+                    "The model removes source '%s', or changes its station, but %s has marked it as unavailable"
+                            .formatted(mark.source(), mark.user()));
+        }
     }
 
     /** A step on a removed switch is harmless, because it cannot run. */

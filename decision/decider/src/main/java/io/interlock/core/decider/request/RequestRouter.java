@@ -72,6 +72,8 @@ public final class RequestRouter {
                 toAnswer.apply(new AlarmDecider(context).acknowledgeAlarms(user, request));
             case Request.ReleaseSwitches request ->
                 toAnswer.apply(ReleaseDecider.releaseSwitches(context.state(), user, request));
+            case Request.MarkSource request ->
+                toAnswer.apply(SourceDecider.markSource(context.state().getModel(), user, request));
             case Request.ClearAlarm request -> toAnswer.apply(new AlarmDecider(context).clearAlarm(user, request));
             case Request.VerifyPoint request ->
                 toAnswer.apply(new CommissioningDecider(context).verifyPoint(user, request));

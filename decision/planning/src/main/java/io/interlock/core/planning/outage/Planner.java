@@ -34,7 +34,7 @@ public final class Planner {
 
     private Planner(InterlockState state, TopologyState topology, int node) {
         plan = new PlanBuilder(state, new Study(state, topology));
-        assembler = new PlanAssembler(state.getVersion(), plan);
+        assembler = new PlanAssembler(state, plan);
         equipment = new OutageEquipment(plan.getGraph(), node);
     }
 

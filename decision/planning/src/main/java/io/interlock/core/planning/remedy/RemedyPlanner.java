@@ -32,7 +32,7 @@ public final class RemedyPlanner {
         if (reasons.isEmpty() || plan.getGraph().isInPosition(command.device(), command.action())) {
             return new Remedy(state.getVersion(), reasons, null, false, List.of());
         }
-        PlanAssembler assembler = new PlanAssembler(state.getVersion(), plan);
+        PlanAssembler assembler = new PlanAssembler(state, plan);
         ClearingSequences sequences = new ClearingSequences(plan, command, reasons);
         boolean isCleared = sequences.clearRefusal();
         List<PlanNote> advice = isCleared ? List.of() : RemedyAdvice.listAdvice(plan, reasons, plan.getObstacle());

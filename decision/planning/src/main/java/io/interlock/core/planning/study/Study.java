@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,10 @@ public final class Study {
 
     public boolean hasMoved(int device) {
         return movedDevices.get(device);
+    }
+
+    public IntStream getMovedDevices() {
+        return movedDevices.stream();
     }
 
     public int createSavepoint() {

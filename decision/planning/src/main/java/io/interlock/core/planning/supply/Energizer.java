@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds routes from the energized network through usable dead nodes, and energizes them outward. */
 final class Energizer {
@@ -34,6 +35,7 @@ final class Energizer {
     private final NodeGraph graph;
     private final Study study;
     private final Blockers blockers;
+    private final PickUpLimiter limiter;
     private final BitSet routeNodes = new BitSet();
     private final BitSet uncertainNodes = new BitSet();
     private final Sectionalizer sectionalizer;
@@ -44,7 +46,8 @@ final class Energizer {
 
     private final BitSet normallySuppliedNodes;
 
-    Energizer(PlanBuilder plan, Blockers blockers) {
+    Energizer(PlanBuilder plan, Blockers blockers, PickUpLimiter limiter) {
+        this.limiter = limiter;
         this.plan = plan;
         this.blockers = blockers;
         graph = plan.getGraph();
@@ -80,9 +83,14 @@ final class Energizer {
                 : RouteSearch.IMPASSABLE;
     }
 
-    /** Searches all usable routes through the switches that are closed or {@code mayClose}. */
-    RouteSearch searchUsableRoutes(IntPredicate mayClose) {
-        return searchRoutes((device, fromNode, toNode) -> {
+    /** Returns whether a route may start at the energized {@code node}. */
+    boolean isAvailable(int node) {
+        return limiter.findUnavailableSource(node) == null;
+    }
+
+    /** Searches all usable routes from the nodes that {@code isStart}, through the switches that are closed or {@code mayClose}. */
+    RouteSearch searchUsableRoutes(IntPredicate isStart, IntPredicate mayClose) {
+        return searchRoutes(isStart, (device, fromNode, toNode) -> {
             boolean isUsable = !blockers.isBlocked(toNode)
                     && (device == IdIndex.ABSENT
                             || (blockers.isUsableSwitch(device) && (graph.isClosed(device) || mayClose.test(device))));
@@ -91,14 +99,14 @@ final class Energizer {
         });
     }
 
-    /** Searches all routes from the energized network through dead nodes. */
-    RouteSearch searchRoutes(RouteSearch.EdgeCost costs) {
+    /** Searches all routes from the energized nodes that {@code isStart}, through dead nodes. */
+    RouteSearch searchRoutes(IntPredicate isStart, RouteSearch.EdgeCost costs) {
         GridModel model = plan.getModel();
         IntStream frontier = IntStream.range(0, model.getSwitchCount())
                 .filter(device -> !graph.isEarthingSwitch(device)
                         && study.isEnergized(model.getNode1(device)) != study.isEnergized(model.getNode2(device)))
                 .flatMap(graph::getTerminals)
-                .filter(node -> study.isEnergized(node) && !idleSourceNodes.get(node));
+                .filter(node -> study.isEnergized(node) && !idleSourceNodes.get(node) && isStart.test(node));
         return new RouteSearch(
                 model,
                 frontier,
@@ -112,19 +120,45 @@ final class Energizer {
         route.forEach(hop -> routeNodes.set(hop.toNode()));
     }
 
-    /** Energizes the last node of {@code route}. A failure adds no step, and may add a blocker. */
-    boolean energizeRoute(List<Hop> route) {
+    /**
+     * The outcome of a route. Unless {@code limit} is null, the route ends before {@code lastHop}, whose close would exceed it.
+     */
+    record RouteResult(
+            boolean isEnergized,
+            @Nullable Blocker limit,
+            @Nullable Hop lastHop) {}
+
+    /**
+     * Energizes the last node of {@code route}. A refusal adds no step, and may add a blocker. At a limit, the earlier hops
+     * stay energized, so that parallel circuits and other islands can be connected to them.
+     */
+    RouteResult energizeRoute(List<Hop> route) {
+        List<Hop> hops = skipEnergizedHops(route).stream().filter(Hop::isSwitch).toList();
+        if (!hops.stream()
+                .allMatch(hop -> blockers.isUsableSwitch(hop.device()) && !blockers.isBlocked(hop.toNode()))) {
+            return new RouteResult(false, null, null);
+        }
+        int firstStep = plan.getStepCount();
+        for (int index = 0; index < hops.size(); index++) {
+            Hop hop = hops.get(index);
+            int stepCount = plan.getStepCount();
+            if (!energizeHop(hop, hops.subList(index + 1, hops.size()))) {
+                Blocker limit = limiter.takeExceededLimit();
+                plan.truncateSteps(limit == null ? firstStep : stepCount);
+                return new RouteResult(false, limit, hop);
+            }
+        }
+        return new RouteResult(true, null, null);
+    }
+
+    /** Returns the hops of {@code route} after its last energized node. */
+    List<Hop> skipEnergizedHops(List<Hop> route) {
         int firstDeadIndex = route.size();
         while (firstDeadIndex > 0
                 && !study.isEnergized(route.get(firstDeadIndex - 1).toNode())) {
             firstDeadIndex--;
         }
-        List<Hop> hops = route.subList(firstDeadIndex, route.size()).stream()
-                .filter(Hop::isSwitch)
-                .toList();
-        return hops.stream().allMatch(hop -> blockers.isUsableSwitch(hop.device()) && !blockers.isBlocked(hop.toNode()))
-                && plan.trySequence(() -> IntStream.range(0, hops.size())
-                        .allMatch(index -> energizeHop(hops.get(index), hops.subList(index + 1, hops.size()))));
+        return route.subList(firstDeadIndex, route.size());
     }
 
     private boolean energizeHop(Hop hop, List<Hop> laterHops) {
@@ -139,7 +173,7 @@ final class Energizer {
                         .allMatch(later -> graph.isClosed(later.device())
                                 || (sectionalizer.separateArea(later.toNode()) && closeSwitch(later)))
                 && relieveUnknownSwitches(hop.toNode());
-        return isPrepared && closeSwitch(hop) && study.isEnergized(hop.toNode());
+        return isPrepared && limiter.closeWithinLimits(hop, () -> closeSwitch(hop)) && study.isEnergized(hop.toNode());
     }
 
     private boolean mayHaveVoltage(int deadNode) {

@@ -26,11 +26,18 @@ final class Interconnector {
     private final Study study;
     private final Blockers blockers;
     private final Energizer energizer;
+    private final PickUpLimiter limiter;
     private final IntPredicate isNodeInScope;
     private final Islands islands;
 
     /** Creates an interconnector for the connections with a node that {@code isNodeInScope}. */
-    Interconnector(PlanBuilder plan, Blockers blockers, Energizer energizer, IntPredicate isNodeInScope) {
+    Interconnector(
+            PlanBuilder plan,
+            Blockers blockers,
+            Energizer energizer,
+            PickUpLimiter limiter,
+            IntPredicate isNodeInScope) {
+        this.limiter = limiter;
         this.plan = plan;
         this.blockers = blockers;
         this.energizer = energizer;
@@ -50,6 +57,8 @@ final class Interconnector {
                             == areSynchronous
                     && plan.trySequence(() -> closeConnection(connection, areSynchronous))) {
                 plan.getStepsFrom(firstStep).forEach(islands::followStep);
+                limiter.joinIslands(
+                        connection.getFirst().fromNode(), connection.getLast().toNode());
             }
         }
     }
@@ -70,8 +79,9 @@ final class Interconnector {
     /** Returns a path between two energized nodes through each edge that the route tree leaves out, cheapest first. */
     private List<List<Hop>> listConnections() {
         GridModel model = plan.getModel();
-        RouteSearch routes = energizer.searchUsableRoutes(graph::isNormallyClosed);
-        IntPredicate isAvailable = node -> study.isEnergized(node) || routes.isReached(node);
+        RouteSearch routes = energizer.searchUsableRoutes(energizer::isAvailable, graph::isNormallyClosed);
+        IntPredicate isAvailable =
+                node -> study.isEnergized(node) ? energizer.isAvailable(node) : routes.isReached(node);
         Adjacency adjacency = model.getAdjacency();
         List<List<Hop>> connections = new ArrayList<>();
         for (int node : graph.getNodes().filter(isAvailable).toArray()) {
@@ -124,8 +134,8 @@ final class Interconnector {
         energizer.reserveRoute(connection);
         // A synchronizing close is permitted whether or not another order has joined the islands, so it waits for none.
         return (areSynchronous || graph.hasSynchroCheck(breaker))
-                && energizer.energizeRoute(connection.subList(0, index))
-                && energizer.energizeRoute(oppositeRoute)
+                && energizer.energizeRoute(connection.subList(0, index)).isEnergized()
+                && energizer.energizeRoute(oppositeRoute).isEnergized()
                 && plan.addCommand(new Command(breaker, Action.CLOSE, graph.hasSynchroCheck(breaker)));
     }
 

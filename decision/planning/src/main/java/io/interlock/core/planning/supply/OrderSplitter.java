@@ -7,6 +7,7 @@ import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.Restrictions;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,17 +18,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Groups a sequence of steps into orders of one station and purpose each, whose dependencies form no cycle. */
 final class OrderSplitter {
     private final NodeGraph graph;
     private final GridModel model;
     private final StepDependencies dependencies;
+    private final @Nullable EpochDependencies epochs;
     private final List<Order> orders = new ArrayList<>();
     private final List<Order> ordersByStep = new ArrayList<>();
     private final Map<OrderKey, Order> latestOrders = new HashMap<>();
 
-    private record OrderKey(int station, Purpose purpose) {}
+    private record OrderKey(int station, Purpose purpose, int stage) {}
 
     private static final class Order {
         final OrderKey key;
@@ -53,29 +57,42 @@ final class OrderSplitter {
         }
     }
 
-    /** Creates a splitter that replays the steps on {@code study}, which must be in the state before them. */
-    OrderSplitter(Study study, Restrictions restrictions) {
+    private OrderSplitter(Study study, Restrictions restrictions, int lastEpoch) {
         graph = study.getGraph();
         model = graph.getModel();
         dependencies = new StepDependencies(study, restrictions);
+        epochs = lastEpoch == 0 ? null : new EpochDependencies(study, lastEpoch);
     }
 
-    void addStep(PlannedStep step, Purpose phase) {
-        Set<Order> predecessors = dependencies
-                .addStep(step)
+    /** Replays the steps of {@code phases} on {@code study}, which must be in the state before them. */
+    static List<PlannedOrder> splitPhases(Study study, Restrictions restrictions, List<Phase> phases) {
+        OrderSplitter splitter = new OrderSplitter(
+                study, restrictions, phases.isEmpty() ? 0 : phases.getLast().epoch());
+        phases.forEach(phase -> phase.steps().forEach(step -> splitter.addStep(step, phase)));
+        return splitter.buildOrders();
+    }
+
+    private void addStep(PlannedStep step, Phase phase) {
+        IntSet earlierSteps = dependencies.addStep(step);
+        if (epochs != null) {
+            epochs.addStep(ordersByStep.size(), step, phase.epoch(), earlierSteps);
+        }
+        Set<Order> predecessors = earlierSteps
                 .intStream()
                 .mapToObj(ordersByStep::get)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        Purpose purpose =
-                !step.command().isClose() && canSectionalizeFirst(predecessors) ? Purpose.SECTIONALIZE : phase;
-        Order order = selectOrder(new OrderKey(model.getPointStation(step.getDevice()), purpose), predecessors);
+        Purpose purpose = !step.command().isClose() && canSectionalizeFirst(predecessors)
+                ? Purpose.SECTIONALIZE
+                : phase.purpose();
+        Order order = selectOrder(
+                new OrderKey(model.getPointStation(step.getDevice()), purpose, phase.stage()), predecessors);
         order.steps.add(step);
         ordersByStep.add(order);
     }
 
-    List<PlannedOrder> buildOrders() {
+    private List<PlannedOrder> buildOrders() {
         orders.forEach(Order::computeDepth);
-        orders.sort(Comparator.comparingInt(order -> order.depth));
+        orders.sort(Comparator.<Order>comparingInt(order -> order.key.stage()).thenComparingInt(order -> order.depth));
         for (int index = 0; index < orders.size(); index++) {
             orders.get(index).number = index + 1;
         }
@@ -122,6 +139,10 @@ final class OrderSplitter {
             case SYNCHRONIZE -> "Join islands";
             case MESH -> "Close parallel circuits";
         };
+        int[] energizedNodes = order.steps.stream()
+                .filter(step -> step.command().isClose())
+                .flatMapToInt(step -> step.changedNodes().intStream())
+                .toArray();
         return new PlannedOrder(
                 order.number,
                 order.key.purpose(),
@@ -133,11 +154,10 @@ final class OrderSplitter {
                         .toList(),
                 PlannedStep.toScheduleSteps(model, order.steps),
                 PlannedStep.listOverrides(order.steps),
-                order.steps.stream()
-                        .filter(step -> step.command().isClose())
-                        .flatMapToInt(step -> step.changedNodes().intStream())
+                IntStream.of(energizedNodes)
                         .flatMap(graph::getCustomerLoads)
                         .mapToObj(model.getLoads()::getId)
-                        .toList());
+                        .toList(),
+                IntStream.of(energizedNodes).mapToDouble(model::getNodeDemandMw).sum());
     }
 }

@@ -7,9 +7,10 @@ import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.RouteSearch;
 import io.interlock.core.planning.study.RouteSearch.Hop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,16 +34,25 @@ final class OutageExplainer {
     private final PlanBuilder plan;
     private final NodeGraph graph;
     private final Blockers blockers;
+    private final PickUpLimiter limiter;
+    private final LoadRestorer restorer;
     private final RouteSearch routes;
-    private final Map<Blocker, List<String>> loadsByBlocker = new LinkedHashMap<>();
+    private final @Nullable RouteSearch unavailableRoutes;
+    private final Map<Blocker, IntList> nodesByBlocker = new LinkedHashMap<>();
     private final IntSet releaseCandidates = new IntLinkedOpenHashSet();
     private final BitSet releasedNodes = new BitSet();
 
-    OutageExplainer(PlanBuilder plan, Blockers blockers, Energizer energizer) {
+    OutageExplainer(
+            PlanBuilder plan, Blockers blockers, Energizer energizer, PickUpLimiter limiter, LoadRestorer restorer) {
+        this.limiter = limiter;
+        this.restorer = restorer;
         this.plan = plan;
         this.blockers = blockers;
         graph = plan.getGraph();
-        routes = energizer.searchRoutes((device, fromNode, toNode) -> {
+        unavailableRoutes = limiter.hasLimits()
+                ? energizer.searchUsableRoutes(node -> !energizer.isAvailable(node), device -> true)
+                : null;
+        routes = energizer.searchRoutes(energizer::isAvailable, (device, fromNode, toNode) -> {
             Blocker nodeBlocker = blockers.findNodeBlocker(toNode);
             long cost = device != IdIndex.ABSENT && graph.mayConduct(device) ? 0 : energizer.getClosingCost(device);
             return cost == RouteSearch.IMPASSABLE
@@ -66,7 +76,13 @@ final class OutageExplainer {
         if (hardest != null && isReleasable(hardest)) {
             route.forEach(this::addReleaseCandidates);
         }
-        addLoads(node, Objects.requireNonNullElse(hardest, routes.isReached(node) ? SEARCH_LIMIT : OUT_OF_SERVICE));
+        if (hardest == null && routes.isReached(node)) {
+            hardest = Objects.requireNonNullElse(restorer.findLimit(node), SEARCH_LIMIT);
+        } else if (unavailableRoutes != null && unavailableRoutes.isReached(node)) {
+            hardest = limiter.findUnavailableSource(
+                    unavailableRoutes.getRoute(node).getFirst().fromNode());
+        }
+        addLoads(node, Objects.requireNonNullElse(hardest, OUT_OF_SERVICE));
     }
 
     /** Records the loads at {@code node}, which have no supply in the normal state. */
@@ -76,12 +92,20 @@ final class OutageExplainer {
 
     /** Returns the groups of loads, the largest first. */
     List<SupplyPlan.UnsuppliedLoads> listUnsuppliedLoads() {
-        return loadsByBlocker.entrySet().stream()
+        return nodesByBlocker.entrySet().stream()
                 .map(entry -> new SupplyPlan.UnsuppliedLoads(
                         entry.getKey().cause(),
                         entry.getKey().element(),
                         entry.getKey().message(),
-                        List.copyOf(entry.getValue())))
+                        entry.getValue()
+                                .intStream()
+                                .flatMap(graph::getCustomerLoads)
+                                .mapToObj(plan.getModel().getLoads()::getId)
+                                .toList(),
+                        entry.getValue()
+                                .intStream()
+                                .mapToDouble(plan.getModel()::getNodeDemandMw)
+                                .sum()))
                 .sorted(Comparator.comparingInt(group -> -group.loads().size()))
                 .toList();
     }
@@ -94,9 +118,7 @@ final class OutageExplainer {
     }
 
     private void addLoads(int node, Blocker blocker) {
-        List<String> loads = loadsByBlocker.computeIfAbsent(blocker, key -> new ArrayList<>());
-        graph.getCustomerLoads(node)
-                .forEach(load -> loads.add(plan.getModel().getLoads().getId(load)));
+        nodesByBlocker.computeIfAbsent(blocker, key -> new IntArrayList()).add(node);
     }
 
     private void addReleaseCandidates(Hop hop) {

@@ -8,15 +8,14 @@ import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
+import io.interlock.core.planning.Risks;
 import io.interlock.core.planning.SideEffects;
 import io.interlock.core.planning.study.NodeGraph;
-import io.interlock.core.planning.study.RouteSearch;
-import io.interlock.core.planning.study.RouteSearch.Hop;
 import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -27,22 +26,28 @@ import java.util.stream.Stream;
  * then synchronizes islands and closes parallel circuits. See journal/supply-plans.md.
  */
 public final class SupplyPlanner {
-    /** Each round searches again without what the checker refused in the previous one. */
-    private static final int MAX_ROUND_COUNT = 12;
-
-    private static final String LIMITS =
-            "The plan checks topology only. It does not check loading, generation, voltage or stability.";
+    /** Each repetition of a stage first joins islands and closes parallel circuits. */
+    private static final int MAX_REPETITION_COUNT = 3;
 
     private final InterlockState state;
+    private final SupplyRequest request;
+    private final IntPredicate isNodeInScope;
     private final PlanBuilder plan;
     private final NodeGraph graph;
     private final GridModel model;
     private final Study study;
     private final Blockers blockers;
+    private final PickUpLimiter limiter;
     private final Energizer energizer;
+    private final LoadRestorer restorer;
+    private final SideEffects sideEffects;
+    private final IntList loadNodes;
+    private final List<Phase> phases = new ArrayList<>();
 
-    private SupplyPlanner(InterlockState state) {
+    private SupplyPlanner(InterlockState state, SupplyRequest request, boolean isPriorityStrict) {
         this.state = state;
+        this.request = request;
+        isNodeInScope = resolveScope(state.getModel(), request);
         plan = new PlanBuilder(state);
         graph = plan.getGraph();
         model = plan.getModel();
@@ -51,13 +56,27 @@ public final class SupplyPlanner {
         study.replacePermitsByUnknownPositions();
         blockers = new Blockers(plan);
         blockers.blockTrippedEquipment();
-        energizer = new Energizer(plan, blockers);
+        limiter = new PickUpLimiter(plan, blockers, request, isPriorityStrict);
+        energizer = new Energizer(plan, blockers, limiter);
+        restorer = new LoadRestorer(plan, energizer, limiter);
+        sideEffects = new SideEffects(plan);
+        loadNodes = IntArrayList.toList(graph.getNodes()
+                .filter(isNodeInScope)
+                .filter(node -> !model.getNodeCustomers(node).isEmpty()));
     }
 
     /** Returns the plan for {@code request}, or throws {@link RejectedException}. {@code state} is not changed. */
     public static SupplyPlan createPlan(InterlockState state, SupplyRequest request) {
-        IntPredicate isNodeInScope = resolveScope(state.getModel(), request);
-        return new SupplyPlanner(state).planSupply(isNodeInScope, request.load() != null);
+        // Separating the loads of later priorities costs two steps each, so it needs a reason.
+        SupplyPlanner planner = new SupplyPlanner(state, request, false);
+        for (IntList stage : planner.listStages()) {
+            if (planner.hasPriorityInversion(planner.restoreStage(stage))) {
+                planner = new SupplyPlanner(state, request, true);
+                planner.listStages().forEach(planner::restoreStage);
+                break;
+            }
+        }
+        return planner.completePlan();
     }
 
     private static IntPredicate resolveScope(GridModel model, SupplyRequest request) {
@@ -76,30 +95,88 @@ public final class SupplyPlanner {
         return node -> true;
     }
 
-    /** A load that is dead in the normal state is supplied only if the request {@code namesLoad}. */
-    private SupplyPlan planSupply(IntPredicate isNodeInScope, boolean namesLoad) {
-        SideEffects sideEffects = new SideEffects(plan);
-        IntPredicate isTarget = node -> namesLoad || energizer.isNormallySupplied(node);
-        IntList loadNodes = IntArrayList.toList(graph.getNodes()
-                .filter(isNodeInScope)
-                .filter(node -> !model.getNodeCustomers(node).isEmpty()));
+    /** A load that is dead in the normal state is supplied only if the request names it. */
+    private boolean isTarget(int node) {
+        return request.load() != null || energizer.isNormallySupplied(node);
+    }
 
-        energizeLoads(IntArrayList.toList(loadNodes.intStream().filter(isTarget)));
-        OrderSplitter splitter = new OrderSplitter(new Study(state), plan.getRestrictions());
-        plan.getStepsFrom(0).forEach(step -> splitter.addStep(step, Purpose.ENERGIZE));
-        Interconnector interconnector =
-                new Interconnector(plan, blockers, energizer, namesLoad ? node -> false : isNodeInScope);
-        for (Purpose phase : List.of(Purpose.SYNCHRONIZE, Purpose.MESH)) {
-            int firstStep = plan.getStepCount();
-            interconnector.closeConnections(phase == Purpose.MESH);
-            plan.getStepsFrom(firstStep).forEach(step -> splitter.addStep(step, phase));
+    private List<IntList> listStages() {
+        return LoadPriorities.splitIntoStages(
+                model,
+                IntArrayList.toList(loadNodes.intStream().filter(node -> isTarget(node) && !study.isEnergized(node))));
+    }
+
+    /** Returns those of {@code targets} that a limit keeps off. */
+    private IntList restoreStage(IntList targets) {
+        IntList limited = energizeLoads(targets, false);
+        for (int count = 0; count < MAX_REPETITION_COUNT && !limited.isEmpty(); count++) {
+            int stepCount = plan.getStepCount();
+            closeConnections();
+            limited = energizeLoads(limited, true);
+            if (plan.getStepCount() == stepCount) {
+                break;
+            }
         }
-        List<SupplyPlan.PlannedOrder> orders = splitter.buildOrders();
+        return limited;
+    }
 
-        OutageExplainer explainer = new OutageExplainer(plan, blockers, energizer);
+    /** Returns whether the plan has energized a load whose priority is later than that of one of {@code limitedNodes}. */
+    private boolean hasPriorityInversion(IntList limitedNodes) {
+        int priority = limitedNodes
+                .intStream()
+                .map(node -> LoadPriorities.getPriority(model, node))
+                .min()
+                .orElse(LoadPriorities.LAST);
+        return priority != LoadPriorities.LAST
+                && plan.getStepsFrom(0).stream()
+                        .flatMapToInt(step -> step.changedNodes().intStream())
+                        .anyMatch(node -> !model.getNodeCustomers(node).isEmpty()
+                                && LoadPriorities.getPriority(model, node) > priority);
+    }
+
+    private IntList energizeLoads(IntList targets, boolean triesAlternatives) {
+        int firstStep = plan.getStepCount();
+        IntList limited = restorer.energizeLoads(targets, triesAlternatives);
+        addPhase(firstStep, Purpose.ENERGIZE);
+        return limited;
+    }
+
+    private Interconnector closeConnections() {
+        Interconnector interconnector = new Interconnector(
+                plan, blockers, energizer, limiter, request.load() != null ? node -> false : isNodeInScope);
+        for (Purpose purpose : List.of(Purpose.SYNCHRONIZE, Purpose.MESH)) {
+            int firstStep = plan.getStepCount();
+            interconnector.closeConnections(purpose == Purpose.MESH);
+            addPhase(firstStep, purpose);
+        }
+        return interconnector;
+    }
+
+    private void addPhase(int firstStep, Purpose purpose) {
+        if (firstStep == plan.getStepCount()) {
+            return;
+        }
+        int stage = 0;
+        int epoch = 0;
+        if (!phases.isEmpty()) {
+            Phase previous = phases.getLast();
+            boolean followsConnections = purpose == Purpose.ENERGIZE && previous.purpose() != Purpose.ENERGIZE;
+            epoch = previous.epoch() + (followsConnections ? 1 : 0);
+            stage = previous.stage() + (purpose == Purpose.ENERGIZE ? 1 : 0);
+        }
+        phases.add(new Phase(plan.getStepsFrom(firstStep), purpose, stage, epoch));
+    }
+
+    private SupplyPlan completePlan() {
+        limiter.setPriority(LoadPriorities.LAST);
+        Interconnector interconnector = closeConnections();
+        List<SupplyPlan.PlannedOrder> orders =
+                OrderSplitter.splitPhases(new Study(state), plan.getRestrictions(), phases);
+
+        OutageExplainer explainer = new OutageExplainer(plan, blockers, energizer, limiter, restorer);
         for (int node :
                 loadNodes.intStream().filter(node -> !study.isEnergized(node)).toArray()) {
-            if (isTarget.test(node)) {
+            if (isTarget(node)) {
                 explainer.addUnreachedLoads(node);
             } else {
                 explainer.addNormallyDeadLoads(node);
@@ -120,35 +197,24 @@ public final class SupplyPlanner {
                 state.getVersion(),
                 orders,
                 orders.stream().mapToInt(order -> order.restoredLoads().size()).sum(),
+                orders.stream()
+                        .mapToDouble(SupplyPlan.PlannedOrder::restoredPowerMw)
+                        .sum(),
                 explainer.listUnsuppliedLoads(),
                 explainer.listReleaseCandidates(),
                 Stream.concat(
-                                Stream.of(LIMITS),
+                                Stream.of(describeChecks()),
                                 Stream.concat(effects.stream(), undone.stream()).map(PlanNote::message))
                         .toList(),
                 effects,
-                undone);
+                undone,
+                Risks.assessRestoration(state, study, sideEffects.markNewlyEnergized()));
     }
 
-    private void energizeLoads(IntList targets) {
-        for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-            targets.removeIf(study::isEnergized);
-            RouteSearch search = energizer.searchUsableRoutes(device -> true);
-            List<List<Hop>> routes = targets.intStream()
-                    .filter(search::isReached)
-                    .boxed()
-                    .sorted(Comparator.comparingLong(search::getCost))
-                    .map(search::getRoute)
-                    .toList();
-            routes.forEach(energizer::reserveRoute);
-            boolean isComplete = true;
-            for (List<Hop> route : routes) {
-                isComplete &= energizer.energizeRoute(route);
-            }
-            if (isComplete) {
-                return;
-            }
-        }
+    private String describeChecks() {
+        return model.getDefinition().sources().stream().anyMatch(source -> source.maxPowerMw() != null)
+                ? "The plan checks topology, and the capacity of islands with the loads' usual power. It does not check voltage or stability."
+                : "The plan checks topology only. It does not check loading, generation, voltage or stability.";
     }
 
     private IntStream findAbnormallyOpenSwitches(IntPredicate isNodeInScope) {

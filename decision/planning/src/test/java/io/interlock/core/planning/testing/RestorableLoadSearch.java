@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * switches separate from every hold and every earth that may be closed. All trips count as released. Plants and
  * disconnectors that are out of service in the normal state stay so.
  */
-final class RestorableLoadSearch {
+public final class RestorableLoadSearch {
     private final SimulatedGrid grid;
     private final ModelDefinition model;
     private final Set<String> taggedDevices;
@@ -128,9 +128,15 @@ final class RestorableLoadSearch {
     }
 
     static Map<String, List<String>> listNeighbors(ModelDefinition model, Predicate<Switch> conducts) {
+        return listNeighbors(model, branch -> true, conducts);
+    }
+
+    public static Map<String, List<String>> listNeighbors(
+            ModelDefinition model, Predicate<ModelDefinition.Branch> isInService, Predicate<Switch> conducts) {
         Map<String, List<String>> neighbors = new HashMap<>();
         Stream.concat(
                         Stream.concat(model.lines().stream(), model.transformers().stream())
+                                .filter(isInService)
                                 .map(ModelDefinition.Branch::nodes),
                         model.switches().stream()
                                 .filter(device -> device.node2() != null && conducts.test(device))
@@ -140,7 +146,7 @@ final class RestorableLoadSearch {
         return neighbors;
     }
 
-    static Set<String> floodNodes(
+    public static Set<String> floodNodes(
             Stream<String> start, Map<String, List<String>> neighbors, Set<String> excludedNodes) {
         return floodNodes(start, neighbors, excludedNodes, Set.of());
     }

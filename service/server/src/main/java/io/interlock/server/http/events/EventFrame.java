@@ -39,7 +39,8 @@ final class EventFrame {
                 Stream.of(view.getOverview(base))
                         .filter(overview -> overview.complete()
                                 || !overview.stations().isEmpty()
-                                || !overview.lines().isEmpty());
+                                || !overview.lines().isEmpty()
+                                || !overview.lineLoadings().isEmpty());
             case LINK -> view.getLinks(base).stream();
             case STATION -> findStationChange(key.station(), base).stream();
             default -> Stream.empty();

@@ -12,6 +12,7 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.SwitchingOrder;
@@ -97,7 +98,8 @@ enum EventType {
             default ->
                 resource instanceof RuleOverride
                         || resource instanceof AdminChange
-                        || resource instanceof SwitchRelease;
+                        || resource instanceof SwitchRelease
+                        || resource instanceof SourceMark;
         };
     }
 

@@ -13,7 +13,7 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
-import io.interlock.core.decider.StateQueries;
+import io.interlock.core.planning.Risks;
 import io.interlock.core.state.InterlockState;
 import io.interlock.server.http.routing.Route;
 import java.util.List;
@@ -49,7 +49,7 @@ final class CommandRoutes {
                         .acceptJson(WhatIfRequest.class)
                         .replyWith(WhatIfResult.class, exchange -> {
                             WhatIfRequest request = exchange.bindBody(WhatIfRequest.class);
-                            return context.readState(exchange, state -> StateQueries.previewCommand(state, request));
+                            return context.readState(exchange, state -> Risks.previewCommand(state, request));
                         }),
                 Route.define(GET, "/v1/permits", "List the issued, dispatched and in-doubt permits")
                         .addQueryParameter("device", NameFilters.DEVICE_HELP)

@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.PlanRequest;
@@ -13,9 +14,11 @@ import io.interlock.core.api.schedule.Remedy;
 import io.interlock.core.api.schedule.RemedyRequest;
 import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.api.schedule.ScheduleReport;
+import io.interlock.core.api.schedule.SourceStatus;
 import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.planning.ScheduleChecker;
 import io.interlock.core.planning.ScheduleReverser;
 import io.interlock.core.planning.outage.Planner;
@@ -85,7 +88,36 @@ final class PlanRoutes {
                                 "/v1/switch-releases",
                                 "Let plans close tripped or switched-off devices, or withdraw that"),
                         Request.ReleaseSwitches.class,
-                        SwitchRelease.class));
+                        SwitchRelease.class),
+                Route.define(GET, "/v1/sources", "List the sources, with their capacities and marks")
+                        .addQueryParameter("station", NameFilters.STATION_HELP)
+                        .replyWithList(
+                                SourceStatus.class,
+                                exchange -> context.readFilteredState(
+                                        exchange, (state, filters) -> listSources(state, filters.station()))),
+                context.defineLoggedRequest(
+                        Route.define(
+                                POST, "/v1/source-marks", "Mark a source as unavailable to supply plans, or end that"),
+                        Request.MarkSource.class,
+                        SourceMark.class));
+    }
+
+    private static List<SourceStatus> listSources(InterlockState state, @Nullable String station) {
+        GridModel model = state.getModel();
+        return IntStream.range(0, model.getSources().size())
+                .mapToObj(index -> {
+                    ModelDefinition.Source source =
+                            model.getDefinition().sources().get(index);
+                    return new SourceStatus(
+                            source.id(),
+                            model.getSources().getName(index),
+                            model.getNode(model.getSourceNode(index)).station(),
+                            source.gridFollowing(),
+                            source.maxPowerMw(),
+                            state.findSourceMark(source.id()));
+                })
+                .filter(source -> station == null || source.station().equals(station))
+                .toList();
     }
 
     private static OpenSwitchList listOpenSwitches(InterlockState state, @Nullable String station) {

@@ -11,8 +11,8 @@ import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
-import io.interlock.core.decider.StateQueries;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.planning.Risks;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.GridColoring;
@@ -87,8 +87,7 @@ final class ReplayRoutes {
                         .acceptJson(WhatIfRequest.class)
                         .replyWith(WhatIfResult.class, exchange -> {
                             WhatIfRequest request = Json.read(exchange.body().getBytes(), WhatIfRequest.class);
-                            return readState(
-                                    exchange, (state, wallTimeMs) -> StateQueries.previewCommand(state, request));
+                            return readState(exchange, (state, wallTimeMs) -> Risks.previewCommand(state, request));
                         }));
     }
 
