@@ -12,8 +12,8 @@
     <module>decision/api</module>
     <module>decision/kernel</module>
     <module>decision/prover</module>
-    <module>decision/explain</module>
     <module>decision/loading</module>
+    <module>decision/explain</module>
     <module>decision/state</module>
     <module>decision/telemetry</module>
     <module>decision/decider</module>

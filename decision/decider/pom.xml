@@ -29,11 +29,6 @@
       <groupId>io.interlock</groupId>
       <artifactId>interlock-loading</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.interlock</groupId>
-      <artifactId>interlock-loading</artifactId>
-      <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>

@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-loading</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-prover</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One cause of a refusal.
  *
- * @param path the equipment from the commanded device to the source, load or earth that causes the violation
+ * @param path the equipment from the commanded device to the source, load or earth that causes the violation; for BRANCH_OVERLOAD, the overloaded branches
  * @param unknownDevices the points whose unknown readings matter to the violation
  * @param conflict the other permit, for PERMIT_CONFLICT and DEVICE_RESERVED or if the violation needs its movement
  * @param loads the ids of all loads that the violation concerns, in model order

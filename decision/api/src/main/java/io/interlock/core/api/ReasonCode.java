@@ -51,6 +51,9 @@ public enum ReasonCode {
     /** A close may join an island that a grid-following source keeps alive, and that no sensor observes. */
     @SinceLevel(5)
     UNPROVEN_ISLAND(RuleMode.OVERRIDABLE),
+    /** A command takes a branch above its rating, or adds to an overload. The decider checks it. It is approximate, so it cannot be LOCKED. */
+    @SinceLevel(5)
+    BRANCH_OVERLOAD(RuleMode.OVERRIDABLE, false),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
     UNRECOGNIZED;
@@ -86,10 +89,10 @@ public enum ReasonCode {
 
     /** Returns whether this code has a configurable mode. */
     public boolean isRule() {
-        return (hasFormula && this != TAGGED) || this == WITHDRAWN_CIRCUIT;
+        return (hasFormula && this != TAGGED) || this == WITHDRAWN_CIRCUIT || this == BRANCH_OVERLOAD;
     }
 
-    /** Returns true for the rules of openings, which count only if they hold for every value of the unknown readings. */
+    /** Returns true for the kernel's rules of openings, which count only if they hold for every value of the unknown readings. */
     public boolean isOpeningRule() {
         return this == LOAD_INTERRUPTION || this == NETWORK_SPLIT || this == BYPASS_REMOVAL;
     }

@@ -84,6 +84,10 @@ public record RuleModes(
             if (code != ReasonCode.UNRECOGNIZED) {
                 requireRule(code);
             }
+            if (code == ReasonCode.BRANCH_OVERLOAD && mode == RuleMode.LOCKED) {
+                throw new InvalidInputException(
+                        "BRANCH_OVERLOAD is approximate, so it cannot be LOCKED; expected OVERRIDABLE or DO_NOT_CHECK");
+            }
             copy.put(code, mode);
         });
         return Collections.unmodifiableMap(copy);

@@ -9,6 +9,7 @@ import io.interlock.core.decider.check.DecisionContext;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.decider.request.CommandDecider;
 import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.loading.SharedFactorization;
 import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.prover.topology.TopologyVersion;
@@ -35,6 +36,7 @@ public final class StateQueries {
      */
     public static boolean updateIndexes(InterlockState state) {
         TopologyState topology = state.getTopology();
+        refreshFactorization(state, topology);
         try {
             return topology.getWorkMeter().runWithin(INDEX_STEP_LIMIT, () -> {
                 renewSupports(topology, state.getRuleModes()).updateSearchIndexes();
@@ -61,7 +63,14 @@ public final class StateQueries {
         for (TopologyState context :
                 Stream.generate(next::takeSpareContext).limit(contextCount).toList()) {
             renewSupports(context, state.getRuleModes()).updateSearchIndexes();
+            refreshFactorization(state, context);
             next.addSpareContext(context);
+        }
+    }
+
+    private static void refreshFactorization(InterlockState state, TopologyState topology) {
+        if (state.getPowerReadings().isConfigured()) {
+            SharedFactorization.refreshFactorization(topology);
         }
     }
 

@@ -19,6 +19,7 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.PowerReadings;
 import io.interlock.core.model.SectionSet;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.topology.CommandEffect;
@@ -260,6 +261,10 @@ public final class CommandEvaluator {
     /** Says that {@code close} may energize the circuit of {@code end}, under {@code code} and {@code mode}. */
     public Reason explainWithdrawal(Command close, WithdrawnEnd end, ReasonCode code, RuleMode mode) {
         return end.createReason(new ReasonWriter(state, SwitchMovement.of(model, close), texts), code, mode);
+    }
+
+    public LoadingTexts createLoadingTexts(Command command, PowerReadings readings) {
+        return new LoadingTexts(new ReasonWriter(state, SwitchMovement.of(model, command), texts), readings);
     }
 
     /** Says why the command of {@code approval} is permitted. */

@@ -23,6 +23,7 @@ public final class Hazards {
             case EARTH_SPREAD -> "extend an earthed zone";
             case UNDEFINED_AREA -> "connect a section of undefined state";
             case WITHDRAWN_CIRCUIT -> "energize a withdrawn circuit";
+            case BRANCH_OVERLOAD -> "overload a line or transformer";
             case TAGGED -> "defeat a safety tag";
             case POSITION_UNKNOWN -> "move a switch of unknown position";
             case KIND_UNCONFIRMED -> "move an earthing switch";

@@ -24,6 +24,9 @@ enum MessageTemplate {
     NETWORK_SPLIT("this would split the network into two unsynchronized parts"),
     BYPASS_REMOVAL("this would remove the bypass of moving {target}"),
     WITHDRAWN_CIRCUIT("this could energize the withdrawn circuit of {target}"),
+    BRANCH_OVERLOAD("this would take {branch} from {before}% to {after}% of its rating"),
+    POSSIBLE_OVERLOAD("this could take {branch} to {after}% of its rating"),
+    FURTHER_OVERLOADS("It affects {count} more branches in this way"),
     HOLD_ENERGIZED("this could energize {target}"),
     HOLD_ISOLATION_REMOVED("this could reconnect {target}"),
     HOLD_EARTH_REMOVED("this would remove an earth from {target}"),
@@ -39,6 +42,10 @@ enum MessageTemplate {
 
     UNKNOWN_SWITCH("{device} may be {position} ({cause})"),
     UNKNOWN_SENSOR("{device} may be wrong ({cause})"),
+    UNKNOWN_POSITION("the position of {device} is unknown ({cause})"),
+    STALE_POWER("the power of {target} has no recent measurement"),
+    INVALID_POWER("the measured power of {target} is invalid"),
+    INCONSISTENT_POWER("the measured powers around {target} do not add up"),
     OUTSTANDING_PERMIT("{holder} holds permit {permit} to {command}"),
     MAY_RECLOSE("The tripped {device} may reclose"),
     RECLOSED("the tripped {device} may reclose"),
@@ -56,6 +63,12 @@ enum MessageTemplate {
             "Warning: this opening may remove an earth from {target}. Unknown readings leave that undetermined.{details}"),
     UNDECIDED_RULE_WARNING(
             "Warning: too many positions are uncertain to decide {rule}, so this opening could {hazard}."),
+    LOADING_NOT_CHECKED("Warning: loading was not checked, because {cause}."),
+    MARGINAL_LOADING("Loading is at its limit: {finding}."),
+    WIDE_ANGLE(
+            "Warning: this opening would leave an angle of {value} degrees across the switch, so the voltage may collapse or the network lose stability."),
+    MISSING_CAPACITY(
+            "Warning: the sources of an island would lack {value} MW of capacity, so its frequency may collapse."),
     OVERDUE_NOTE(
             "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
     FURTHER_OVERDUE_NOTE("These further permits nearby are past their operating window and still in doubt: {permits}."),

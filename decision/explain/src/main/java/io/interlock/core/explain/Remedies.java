@@ -25,6 +25,7 @@ public final class Remedies {
             case ALREADY_IN_POSITION -> "check that you selected the right switch";
             case DEVICE_RESERVED, PERMIT_CONFLICT -> "have the permit used or cancelled";
             case WITHDRAWN_CIRCUIT -> "have that switch released once its circuit is safe";
+            case BRANCH_OVERLOAD -> "reduce its flow or connect a parallel path first";
             case TAGGED -> "ask each owner to remove the tag";
             case PERMIT_EXPIRED, PERMIT_CANCELLED, PERMIT_PREEMPTED, SECTION_CHANGED -> "request a new permit";
             case PERMIT_USED -> "check the switch's position before you request another";

@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Verdict(
         List<Reason> reasons, @Nullable Approval approval, List<Preemption> preemptions, List<String> notes) {
-    /** Returns whether {@code note} reports an opening rule that a longer search might have found violated. */
+    /** Returns whether {@code note} reports a rule that a longer search, or other rounding, might have found violated. */
     public static boolean isUndecidedRuleNote(String note) {
-        return MessageTemplate.UNDECIDED_RULE_WARNING.matchesPrefix(note);
+        return MessageTemplate.UNDECIDED_RULE_WARNING.matchesPrefix(note)
+                || MessageTemplate.MARGINAL_LOADING.matchesPrefix(note);
     }
 
     /** The kernel's consent, and the proofs that it checked for the command's own rules. A rule that passed without one has an empty one. */

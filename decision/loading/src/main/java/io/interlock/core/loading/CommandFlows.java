@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The difference that one command in {@code yard} makes: {@code after}, less {@code before} or, if that is null, the present flows. */
@@ -61,6 +63,16 @@ final class CommandFlows {
 
     BranchLoading getLoading(int edge) {
         return after.getEdgeLoading(edge, before);
+    }
+
+    /** Returns the yards at the ends of the edges that carry {@link #MIN_SHARE} of the transfer, by descending share. */
+    IntStream streamPathYards() {
+        return changedEdges
+                .intStream()
+                .boxed()
+                .filter(edge -> getChangeMw(edge) > MIN_SHARE * transferMw)
+                .sorted(Comparator.comparingLong(edge -> -Math.round(97 * getChangeMw(edge) / transferMw)))
+                .flatMapToInt(edge -> IntStream.of(network.yards[edge], network.yards[network.partners[edge]]));
     }
 
     /** Returns the yards whose switches can change what the command does, nearest first: those on the paths of its transfer, and their neighbors. */

@@ -8,6 +8,9 @@ import io.interlock.core.loading.LoadingVerdict.DoubtKind;
 import io.interlock.core.model.PowerPoints;
 import io.interlock.core.model.PowerReadings.Quality;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,15 @@ final class DataQuality {
             toleranceMw += getDeadbandMw(terminal) + MAX_MISMATCH_SHARE * Math.abs(powerMw) / 2;
         }
         return Math.abs(sumMw) > toleranceMw ? sumMw : 0;
+    }
+
+    /** Returns whether the measurements show that nothing flows between two {@code sides}. The smaller one has the smaller error. */
+    boolean showsNoFlow(List<IntList> sides) {
+        IntList side = Collections.min(sides, Comparator.comparingInt(IntList::size));
+        return Math.abs(side.intStream()
+                        .mapToDouble(present::findEdgeMeasurementMw)
+                        .sum())
+                <= side.intStream().mapToDouble(this::getDeadbandMw).sum();
     }
 
     /** Returns whether a measurement shows that {@code terminal} is energized. */

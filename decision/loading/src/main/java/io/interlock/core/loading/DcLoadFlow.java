@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -77,13 +78,16 @@ public final class DcLoadFlow {
     }
 
     /**
-     * Returns the flows as if {@code furtherLoadsMw} had been measured too, and as if {@code mismatchesMw}, by which the
-     * measurements of some buses exceed 0, had spread over the network. Both are by terminal.
+     * Returns the flows for measurements from before the switches {@code closes} closed, and from before the openings that have
+     * left {@code mismatchesMw}, which are the sums of the measurements of some buses, by any terminal of each.
      */
-    DcLoadFlow correctMeasurements(Int2DoubleMap furtherLoadsMw, Int2DoubleMap mismatchesMw) {
-        Int2DoubleOpenHashMap sumsMw = new Int2DoubleOpenHashMap(furtherLoadsMw);
-        mismatchesMw.int2DoubleEntrySet().forEach(entry -> sumsMw.addTo(entry.getIntKey(), entry.getDoubleValue()));
-        FlowChange change = solveChange(List.of(), sumsMw);
+    DcLoadFlow correctMeasurements(IntList closes, Int2DoubleMap mismatchesMw) {
+        Scenario opened = new Scenario();
+        Scenario closed = new Scenario();
+        closes.forEach(device -> opened.setPosition(device, false));
+        closes.forEach(device -> closed.setPosition(device, true));
+        DcLoadFlow earlier = assumePositions(opened);
+        FlowChange change = earlier.solveChange(earlier.listPartitions(closed), mismatchesMw);
         return new DcLoadFlow(
                 state,
                 readings,

@@ -39,15 +39,6 @@ final class Factorization {
      */
     record Border(int[] cell, int[] terminals, double[] weights, double[] response) {}
 
-    /** Thrown if reactances of opposite sign cancel in a loop. */
-    static final class SingularMatrixException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        SingularMatrixException() {
-            super("the reactances of a loop add up to 0, so the susceptance matrix is singular");
-        }
-    }
-
     Factorization(FlowNetwork network, YardBuses[] yardBuses) {
         this.network = network;
         this.yardBuses = yardBuses;
@@ -62,7 +53,8 @@ final class Factorization {
         busCount = count;
         LuUpLooking_DSCC decomposition = new LuUpLooking_DSCC(null);
         if (!decomposition.decompose(assembleMatrix())) {
-            throw new SingularMatrixException();
+            throw new IllegalStateException(
+                    "the susceptance matrix of " + busCount + " buses is singular in spite of its shunts");
         }
         lower = decomposition.getL();
         upper = decomposition.getU();

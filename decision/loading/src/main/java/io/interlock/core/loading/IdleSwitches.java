@@ -5,6 +5,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 
@@ -16,13 +17,18 @@ public final class IdleSwitches {
 
     /** Returns true only if {@code device} breaks no load, or if one of its sides leads nowhere whatever is unknown or permitted. */
     public static boolean movesNoPower(NetworkState state, int device) {
-        GridModel model = state.getModel();
-        return !model.getSwitchKind(device).isLoadBreaking()
-                || isDeadEnd(state, device, model.getNode1(device), model.getNode2(device))
-                || isDeadEnd(state, device, model.getNode2(device), model.getNode1(device));
+        return movesNoPower(state, device, IdIndex.ABSENT);
     }
 
-    private static boolean isDeadEnd(NetworkState state, int device, int start, int otherEnd) {
+    /** As {@link #movesNoPower(NetworkState, int)}, with {@code commandedDevice} in either position too. */
+    static boolean movesNoPower(NetworkState state, int device, int commandedDevice) {
+        GridModel model = state.getModel();
+        return !model.getSwitchKind(device).isLoadBreaking()
+                || isDeadEnd(state, device, commandedDevice, model.getNode1(device), model.getNode2(device))
+                || isDeadEnd(state, device, commandedDevice, model.getNode2(device), model.getNode1(device));
+    }
+
+    private static boolean isDeadEnd(NetworkState state, int device, int commandedDevice, int start, int otherEnd) {
         GridModel model = state.getModel();
         Adjacency adjacency = model.getAdjacency();
         IntList nodes = IntArrayList.of(start);
@@ -38,6 +44,7 @@ public final class IdleSwitches {
                 EdgeKind kind = adjacency.getKind(edge);
                 int element = adjacency.getElement(edge);
                 boolean mayConduct = !kind.isSwitch()
+                        || element == commandedDevice
                         || (element != device
                                 && (state.getStatus(element) & (Status.ACTIVE | Status.UNKNOWN | Status.CLOSE_PERMIT))
                                         != 0);

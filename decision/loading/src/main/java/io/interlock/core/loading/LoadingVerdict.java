@@ -39,10 +39,7 @@ public record LoadingVerdict(
         UNKNOWN_POWER,
 
         /** The measurements on the bus of the point do not add up to 0. */
-        INCONSISTENT_POWER,
-
-        /** The reactances of a loop add up to 0. There is no index. */
-        SINGULAR_MODEL
+        INCONSISTENT_POWER
     }
 
     /** A change that may be beyond the network's limits of voltage or stability. */

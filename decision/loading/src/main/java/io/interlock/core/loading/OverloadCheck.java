@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OverloadCheck {
     private static final int MAX_PERMIT_COUNT = 64;
+    private static final int MAX_OPENED_YARD_COUNT = 3;
 
     private final Command command;
     private final Options options;
@@ -60,11 +61,7 @@ public final class OverloadCheck {
         if (IdleSwitches.movesNoPower(state, command.device())) {
             return LoadingVerdict.PASSED;
         }
-        try {
-            return new OverloadCheck(flowSupplier.get(), command, options).computeVerdict();
-        } catch (Factorization.SingularMatrixException e) {
-            return new LoadingVerdict(List.of(), new Doubt(DoubtKind.SINGULAR_MODEL, 0), null, null);
-        }
+        return new OverloadCheck(flowSupplier.get(), command, options).computeVerdict();
     }
 
     @SuppressWarnings("ReferenceEquality") // An unchanged flow is the same instance.
@@ -98,7 +95,7 @@ public final class OverloadCheck {
         YardBuses before = flow.present.topology.getBuses(yard);
         YardBuses after = partitions.isEmpty() ? before : partitions.getFirst();
         if (command.isClose()) {
-            addUnknownOpenCase(quality);
+            addUnknownOpenCase(alone, quality);
             addHiddenPickUps(before, after, quality);
         }
         return new LoadingVerdict(
@@ -114,7 +111,7 @@ public final class OverloadCheck {
                 .filter(device ->
                         device != command.device() && !options.voidedDevices().contains(device))
                 .distinct()
-                .filter(device -> !IdleSwitches.movesNoPower(state, device))
+                .filter(device -> !IdleSwitches.movesNoPower(state, device, command.device()))
                 .limit(MAX_PERMIT_COUNT));
     }
 
@@ -126,12 +123,18 @@ public final class OverloadCheck {
         }
     }
 
-    /** With its unknown switches closed, the yard may seem to bypass a close that really completes a loop. */
-    private void addUnknownOpenCase(DataQuality quality) {
-        Doubt doubt = quality.findUnknownSwitch(yard);
+    /** Unknown switches that count as closed may hide the angle across a loop, or seem to bypass the close. */
+    private void addUnknownOpenCase(CommandFlows alone, DataQuality quality) {
+        int[] yards = IntStream.concat(IntStream.of(yard), alone.streamPathYards())
+                .filter(candidate -> flow.present.topology.getBuses(candidate).isUncertain)
+                .distinct()
+                .limit(MAX_OPENED_YARD_COUNT)
+                .toArray();
+        Doubt doubt = yards.length == 0 ? null : quality.findUnknownSwitch(yards[0]);
         if (doubt != null) {
             Scenario positions = new Scenario();
-            IntStream.of(network.yardSwitches[yard])
+            IntStream.of(yards)
+                    .flatMap(uncertainYard -> IntStream.of(network.yardSwitches[uncertainYard]))
                     .filter(device -> YardBuses.getPosition(state, device) == Status.UNKNOWN)
                     .forEach(device -> positions.setPosition(device, false));
             DcLoadFlow assumed = flow.assumePositions(positions);

@@ -17,6 +17,7 @@ record OverrideCheck(RunHistory run, Report report) {
             "NETWORK_SPLIT",
             "BYPASS_REMOVAL",
             "WITHDRAWN_CIRCUIT",
+            "BRANCH_OVERLOAD",
             "UNPROVEN_ISLAND");
 
     /** {@code approvalNs} is the time of the first attempt to approve by a user other than the requester. */

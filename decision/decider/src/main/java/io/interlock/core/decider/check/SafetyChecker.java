@@ -24,6 +24,7 @@ import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.loading.DcLoadFlow;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -59,12 +60,13 @@ public final class SafetyChecker {
     private final CommandEvaluator evaluator;
     private final @Nullable EncodedProof loggedProof;
     private final @Nullable ReleaseCheck releaseCheck;
+    private final LoadingCheck loadingCheck;
     private final @Nullable SearchResults searchResults;
 
     /**
      * Creates a checker with the rule modes and tags of {@code state}.
      *
-     * @param checksReleases false for a plan, which no override lets pass a withdrawal, and which therefore checks releases itself
+     * @param checksReleases false for a plan, which no override lets pass a withdrawal, and which therefore checks releases and loading itself
      * @param loggedProof unless null, it replaces the search for the proofs of a command's own rules
      * @param searchResults unless null, it records or replaces the work of the evaluator, and {@code topology} must not change
      */
@@ -84,6 +86,7 @@ public final class SafetyChecker {
         this.logTimeMs = logTimeMs;
         evaluator = new CommandEvaluator(topology, modes, new StationAges(tables, logTimeMs));
         releaseCheck = checksReleases ? new ReleaseCheck(state, topology, evaluator, loggedProof == null) : null;
+        loadingCheck = new LoadingCheck(state, topology, evaluator, logTimeMs, loggedProof != null);
     }
 
     /** Returns the command on the switch {@code deviceId}, or throws {@link RejectedException}. */
@@ -147,6 +150,11 @@ public final class SafetyChecker {
                                 .runUntilRulesPass(() -> evaluateRequest(request, overriddenReasons)),
                         new Verdict(List.of(), null, List.of(), List.of())));
         return completeVerdict(request.command(), verdict, List.of());
+    }
+
+    /** For plans: returns the reasons and notes of BRANCH_OVERLOAD alone, for the flows that {@code flowSupplier} gives this topology. */
+    public Verdict checkLoading(Command command, Supplier<DcLoadFlow> flowSupplier) {
+        return loadingCheck.checkStudiedCommand(command, flowSupplier);
     }
 
     public CommandEvaluator getEvaluator() {
@@ -238,7 +246,10 @@ public final class SafetyChecker {
                                 ProofCodec.decodeProofs(model, SwitchMovement.of(model, command), loggedProof.bytes())))
                 .checkRequest(request);
         Verdict bound = bindToAuthorization(verdict, request);
-        return releaseCheck == null ? bound : releaseCheck.extendVerdict(command, bound, overriddenReasons);
+        return releaseCheck == null
+                ? bound
+                : loadingCheck.extendVerdict(
+                        command, releaseCheck.extendVerdict(command, bound, overriddenReasons), overriddenReasons);
     }
 
     /** The evaluator is not trusted, so the kernel's authorization says what is permitted, and which permits are voided. */

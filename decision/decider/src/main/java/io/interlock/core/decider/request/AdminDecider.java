@@ -148,7 +148,11 @@ final class AdminDecider {
             throw RejectedException.createInvalid("A rule mode must not name both a station and a device");
         }
         // Validating a definite mode also rejects the removal of a setting that could never exist.
-        new AdminAction.SetRuleMode(setting.rule(), RuleMode.LOCKED, setting.station(), setting.device())
+        new AdminAction.SetRuleMode(
+                        setting.rule(),
+                        Objects.requireNonNullElse(setting.mode(), RuleMode.OVERRIDABLE),
+                        setting.station(),
+                        setting.device())
                 .applyTo(RuleModes.DEFAULTS)
                 .validateScopes(state.getModel());
     }
