@@ -11,6 +11,7 @@ import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.owner.OwnerPath;
+import io.interlock.gateway.power.PowerReporter;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
@@ -84,10 +85,13 @@ public final class Gateway implements AutoCloseable {
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
         uplink.addListener(diagnoses);
 
+        PowerReporter power = new PowerReporter(uplink);
+        uplink.addListener(power);
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
                 queue,
+                power,
                 uplink.getAlarms(),
                 diagnoses,
                 metrics,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.StreamRecord;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
@@ -18,12 +19,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What every driver of dialed stations must do. Station A has the switch A.Q0, which is open, and the live sensor A.VT. */
 abstract class AbstractDriverConformanceTest extends AbstractDialedStationTest {
     /** Starts the gateway, with {@code settings} in addition to a profile without a quarantine. */
-    abstract void dialStation(Map<String, ?> settings);
+    abstract void dialStation(Map<String, ?> settings, boolean measuresPower);
 
     /** Changes what replies show of A.Q0. */
     abstract void setPosition(boolean isClosed, boolean hasGoodQuality);
 
     abstract void omitPosition();
+
+    /** Changes what replies show of {@code load:D}, whose {@code mw_per_unit} is -0.1. Null omits the point. */
+    abstract void setPowerValue(Integer value, boolean hasGoodQuality);
+
+    abstract void addPowerEvent(int value);
 
     abstract void addEvent(boolean isClosed);
 
@@ -125,12 +131,7 @@ abstract class AbstractDriverConformanceTest extends AbstractDialedStationTest {
     @ValueSource(strings = {"overflow", "restart", "reconnection"})
     void gapStartsTheQuarantine(String cause) {
         linkStation(Map.of("eventQueue", "exclusive", "maxCacheAgeMs", 3_000));
-        switch (cause) {
-            case "overflow" -> signalOverflow();
-            case "restart" -> signalRestart();
-            default -> closeConnection();
-        }
-        runUntil(() -> !leader.hasReadings("A"));
+        causeGap(cause);
         long gapNs = world.getTimeNs();
         runUntil(() -> leader.hasReadings("A"));
         assertThat(NANOSECONDS.toMillis(world.getTimeNs() - gapNs)).isBetween(2_950L, 5_000L);
@@ -286,8 +287,101 @@ abstract class AbstractDriverConformanceTest extends AbstractDialedStationTest {
         assertThat(countOperations()).isZero();
     }
 
+    @Test
+    void reportsPowerWithItsScaleSignAndQuality() {
+        linkPowerStation(Map.of());
+        assertPowerKw(-12_000);
+        setPowerValue(-300, true);
+        assertPowerKw(30_000);
+        setPowerValue(-304, true);
+        assertPowerKw(30_000);
+        setPowerValue(-304, false);
+        assertPowerKw(PowerReport.BAD_QUALITY);
+        setPowerValue(-304, true);
+        assertPowerKw(30_400);
+        setPowerValue(null, true);
+        assertPowerKw(PowerReport.BAD_QUALITY);
+
+        assertStaysFresh("A", 3_000);
+        assertThat(leader.getValues("A.Q0")).containsOnly(PointValue.OPEN);
+        assertThat(leader.listRecords(StreamRecord.ChangedReading.class)).isEmpty();
+    }
+
+    @Test
+    void powerIsAsOldAsItsPoll() {
+        setLagMs(850);
+        linkPowerStation(Map.of());
+        runForMs(3_000);
+        for (int step = 0; step < 200; step++) {
+            runForMs(20);
+            assertThat(leader.getPowerAgeMs()).isBetween(850L, 2_000L);
+        }
+
+        setLagMs(3_000);
+        runForMs(2_100);
+        for (int step = 0; step < 500; step++) {
+            addPowerEvent(120);
+            runForMs(20);
+            assertThat(leader.getPowerAgeMs()).isGreaterThan(2_000);
+        }
+    }
+
+    @Test
+    void cachedPowerThatContradictsAnEventIsNotBelieved() {
+        linkPowerStation(Map.of("eventQueue", "exclusive", "maxCacheAgeMs", 5_000));
+        addPowerEvent(135);
+        assertPowerKw(-12_000);
+
+        addPowerEvent(900);
+        for (int step = 0; step < 7; step++) {
+            assertPowerKw(PowerReport.BAD_QUALITY);
+        }
+        runForMs(1_000);
+        assertPowerKw(-12_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overflow", "restart", "reconnection"})
+    void powerWaitsForTheQuarantine(String cause) {
+        linkPowerStation(Map.of("eventQueue", "exclusive", "maxCacheAgeMs", 3_000));
+        causeGap(cause);
+        runForMs(200);
+        int reportCount = leader.listPowerReports().size();
+        runForMs(2_700);
+        assertThat(leader.listPowerReports()).hasSize(reportCount);
+
+        runForMs(2_000);
+        assertThat(leader.getPowerAgeMs()).isLessThan(1_000);
+    }
+
+    private void causeGap(String cause) {
+        switch (cause) {
+            case "overflow" -> signalOverflow();
+            case "restart" -> signalRestart();
+            default -> closeConnection();
+        }
+        runUntil(() -> !leader.hasReadings("A"));
+    }
+
+    /** Appends the column of power to {@code pointList}, and {@code row}. */
+    static String addPowerRow(String pointList, String row) {
+        return pointList.replaceFirst("\n", ",mw_per_unit\n") + row + ",-0.1\n";
+    }
+
+    private void linkPowerStation(Map<String, ?> settings) {
+        leader.powerLayout = FakeLeader.POWER_LAYOUT;
+        setPowerValue(120, true);
+        dialStation(settings, true);
+        runUntil(() -> leader.listPowerReports().size() > 1);
+    }
+
+    private void assertPowerKw(int expectedKw) {
+        runForMs(700);
+        assertThat(leader.getLastPowerReport().valuesKw()).containsExactly(expectedKw, PowerReport.NOT_CONFIGURED);
+    }
+
     private void linkStation(Map<String, ?> settings) {
-        dialStation(settings);
+        dialStation(settings, false);
         runUntil(() -> leader.hasReadings("A"));
     }
 

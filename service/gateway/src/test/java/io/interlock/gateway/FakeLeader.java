@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
@@ -22,6 +23,7 @@ import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.gateway.ReplicaToGateway.BatchCommitted;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.LeaderHeartbeat;
+import io.interlock.protocol.gateway.ReplicaToGateway.PowerLayout;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.transport.Connection;
@@ -43,6 +45,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * lists the records of streams as reports. */
 final class FakeLeader implements ConnectionHandler {
     static final Framing FRAMING = Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES);
+
+    static final PowerLayout POWER_LAYOUT = new PowerLayout("A", 1, List.of("load:D", "source:G"), List.of(500, 500));
+
+    /** Null for a model without ratings. */
+    PowerLayout powerLayout;
 
     final List<ReportBatch> batches = new CopyOnWriteArrayList<>();
     Catalog catalog = new Catalog("first", List.of(createStationPoints("A", 40), createStationPoints("B", 40)));
@@ -151,6 +158,22 @@ final class FakeLeader implements ConnectionHandler {
         return getLogTimeMs() - getWatermarks(station).getLast().logTimeMs();
     }
 
+    /** Returns those of station A. */
+    List<PowerReport> listPowerReports() {
+        return listMessages(GatewayToReplica.PowerBatch.class).stream()
+                .flatMap(batch -> batch.reports().stream())
+                .filter(report -> report.station().equals("A"))
+                .toList();
+    }
+
+    PowerReport getLastPowerReport() {
+        return listPowerReports().getLast();
+    }
+
+    long getPowerAgeMs() {
+        return getLogTimeMs() - getLastPowerReport().logTimeMs();
+    }
+
     boolean isLinkUp(String station) {
         return linkStates.getOrDefault(station, false);
     }
@@ -183,6 +206,11 @@ final class FakeLeader implements ConnectionHandler {
             if (isCommitting) {
                 sendMessage(new BatchCommitted(batch.batchId()));
             }
+        } else if (message instanceof GatewayToReplica.PowerBatch batch) {
+            boolean isOutdated = batch.reports().stream()
+                    .anyMatch(report -> report.valuesKw().length > 0 && report.layoutHash() != powerLayout.hash());
+            sendMessage(new ReplicaToGateway.PowerCommitted(
+                    batch.batchId(), isOutdated ? List.of(powerLayout) : List.of()));
         } else if (message instanceof GatewayToReplica.ConnectionReport report) {
             report.connections().stream()
                     .filter(state -> state.phase() == ConnectionState.Phase.STANDBY)
@@ -264,6 +292,9 @@ final class FakeLeader implements ConnectionHandler {
     private void sendHeartbeat() {
         if (term > 0) {
             sendMessage(new LeaderHeartbeat(term, incarnation, getLogTimeMs(), catalog.catalogId()));
+            if (powerLayout != null) {
+                sendMessage(new ReplicaToGateway.PowerDemand());
+            }
         }
     }
 }

@@ -28,6 +28,7 @@ final class FakeStation implements ConnectionHandler {
     final List<String> errors = new ArrayList<>();
     long sequence;
     long lagMs;
+    List<Integer> powersKw = List.of();
     boolean isClosed;
     private final SimulatedProcess process;
     private Connection connection;
@@ -103,6 +104,7 @@ final class FakeStation implements ConnectionHandler {
                 sendMessage(StationMessage.newBuilder()
                         .setEcho(ProbeEcho.newBuilder()
                                 .setProbeId(message.getProbe().getId())
+                                .addAllPowerKw(powersKw)
                                 .setSequence(sequence)));
             case COMMAND -> commands.add(message.getCommand());
             case ERROR -> errors.add(message.getError().getMessage());

@@ -12,19 +12,35 @@ class Iec104ConformanceTest extends AbstractDriverConformanceTest {
     private int eventFrameCount;
 
     @Override
-    void dialStation(Map<String, ?> settings) {
+    void dialStation(Map<String, ?> settings, boolean measuresPower) {
+        String pointList = measuresPower
+                ? addPowerRow(FakeOutstation.POINT_LIST, "A,load:D,scaled,5,4,,,,")
+                : FakeOutstation.POINT_LIST;
         Iec104Station configured = Iec104Station.of("A", "A:2404")
                 .withSettings(FakeOutstation.PROFILE)
                 .withSettings(settings);
-        startGateway(
-                new Iec104Configuration(writePointList(FakeOutstation.POINT_LIST), List.of(configured), null, null),
-                null);
+        startGateway(new Iec104Configuration(writePointList(pointList), List.of(configured), null, null), null);
     }
 
     @Override
     void setPosition(boolean isClosed, boolean hasGoodQuality) {
         station.setReply(
                 AsduType.M_DP_NA_1, 1, encodePosition(isClosed) | (hasGoodQuality ? 0 : InformationObject.INVALID), 0);
+    }
+
+    @Override
+    void setPowerValue(Integer value, boolean hasGoodQuality) {
+        station.repliesByAddress.remove(4);
+        if (value != null) {
+            station.setReply(AsduType.M_ME_NB_1, 4, value & 0xFFFF, hasGoodQuality ? 0 : InformationObject.INVALID);
+        }
+    }
+
+    @Override
+    void addPowerEvent(int value) {
+        if (station.isWindowOpen()) {
+            station.sendEvent(AsduType.M_ME_NB_1, 4, value & 0xFFFF);
+        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.interlock.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.dnp3.pointlist.Dnp3PointList;
 import io.interlock.dnp3.pointlist.Dnp3PointListCsv;
@@ -18,7 +20,6 @@ import io.interlock.simulator.rtu.BehaviorSelection;
 import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.transport.NettyNetwork;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,7 +30,7 @@ public enum DialedProtocol {
     IEC104("points.csv") {
         @Override
         byte[] formatHeader() {
-            return PointListCsv.formatTable(new PointList(new LinkedHashMap<>()));
+            return PointListCsv.formatHeader(true).getBytes(UTF_8);
         }
 
         @Override
@@ -69,7 +70,7 @@ public enum DialedProtocol {
     DNP3("dnp3-points.csv") {
         @Override
         byte[] formatHeader() {
-            return new Dnp3PointList(new LinkedHashMap<>()).formatTable();
+            return Dnp3PointListCsv.formatHeader(true).getBytes(UTF_8);
         }
 
         @Override

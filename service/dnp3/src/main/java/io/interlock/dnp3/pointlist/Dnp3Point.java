@@ -34,12 +34,60 @@ public record Dnp3Point(
         int openCommandAddress,
         int synchronizeAddress,
         @Nullable Boolean directExecute,
-        @Nullable Integer pulseMs)
+        @Nullable Integer pulseMs,
+        double mwPerUnit)
         implements ListedPoint {
     /** The index of an input or output that does not exist. */
     public static final int NO_INDEX = -1;
 
     public static final int MAX_PULSE_MS = 60_000;
+
+    /** Creates a row that is no power point. */
+    public Dnp3Point(
+            String point,
+            Dnp3PointType type,
+            int outstationAddress,
+            int address,
+            int openAddress,
+            double kvPerUnit,
+            ControlType commandType,
+            int commandAddress,
+            int openCommandAddress,
+            int synchronizeAddress,
+            @Nullable Boolean directExecute,
+            @Nullable Integer pulseMs) {
+        this(
+                point,
+                type,
+                outstationAddress,
+                address,
+                openAddress,
+                kvPerUnit,
+                commandType,
+                commandAddress,
+                openCommandAddress,
+                synchronizeAddress,
+                directExecute,
+                pulseMs,
+                0);
+    }
+
+    public static Dnp3Point createPower(String point, int outstationAddress, int address, double mwPerUnit) {
+        return new Dnp3Point(
+                point,
+                Dnp3PointType.ANALOG,
+                outstationAddress,
+                address,
+                NO_INDEX,
+                0,
+                ControlType.TRIP_CLOSE,
+                NO_INDEX,
+                NO_INDEX,
+                NO_INDEX,
+                null,
+                null,
+                mwPerUnit);
+    }
 
     /** Returns the inputs, in the order of their contacts. */
     public List<Integer> listMonitoredAddresses() {

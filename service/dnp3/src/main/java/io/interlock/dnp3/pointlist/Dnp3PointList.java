@@ -65,6 +65,10 @@ public record Dnp3PointList(SequencedMap<String, List<Dnp3Point>> stations) {
         List<Dnp3Point> points = new ArrayList<>();
         for (ModelPoint point : modelPoints) {
             int index = points.size();
+            if (point.isPower()) {
+                points.add(Dnp3Point.createPower(point.id(), GENERATED_OUTSTATION_ADDRESS, index - switchCount, 1));
+                continue;
+            }
             boolean isSensor = point.isSensor();
             points.add(new Dnp3Point(
                     point.id(),

@@ -6,6 +6,7 @@ import static io.interlock.protocol.pointlist.PointTable.COMMAND_ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.COMMAND_TYPE;
 import static io.interlock.protocol.pointlist.PointTable.DIRECT_EXECUTE;
 import static io.interlock.protocol.pointlist.PointTable.KV_PER_UNIT;
+import static io.interlock.protocol.pointlist.PointTable.MW_PER_UNIT;
 import static io.interlock.protocol.pointlist.PointTable.OPEN_ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.POINT;
 import static io.interlock.protocol.pointlist.PointTable.STATION;
@@ -15,8 +16,9 @@ import static io.interlock.protocol.pointlist.PointTable.createCellError;
 import static io.interlock.protocol.pointlist.PointTable.formatCells;
 import static io.interlock.protocol.pointlist.PointTable.formatDecimal;
 import static io.interlock.protocol.pointlist.PointTable.parseDirectExecute;
-import static io.interlock.protocol.pointlist.PointTable.parseFactor;
 import static io.interlock.protocol.pointlist.PointTable.parseInteger;
+import static io.interlock.protocol.pointlist.PointTable.parseKvPerUnit;
+import static io.interlock.protocol.pointlist.PointTable.parseMwPerUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.interlock.dnp3.link.DataLinkFrame;
@@ -50,7 +52,8 @@ public final class Dnp3PointListCsv {
                     SYNCHRONIZE_ADDRESS,
                     COMMAND_TYPE,
                     DIRECT_EXECUTE,
-                    PULSE_MS),
+                    PULSE_MS,
+                    MW_PER_UNIT),
             List.of());
 
     private Dnp3PointListCsv() {}
@@ -84,14 +87,14 @@ public final class Dnp3PointListCsv {
 
     /** Returns the canonical line of {@code point}, which does not depend on how a spreadsheet saved it. */
     public static String formatRow(String station, Dnp3Point point) {
-        return formatCells(
+        List<Object> cells = new ArrayList<>(List.of(
                 CsvRows.escapeCell(station),
                 CsvRows.escapeCell(point.point()),
                 point.type().getName(),
                 point.outstationAddress(),
                 formatIndex(point.address()),
                 formatIndex(point.openAddress()),
-                point.type().isSensor() ? formatDecimal(point.kvPerUnit()) : "",
+                point.kvPerUnit() != 0 ? formatDecimal(point.kvPerUnit()) : "",
                 formatIndex(point.commandAddress()),
                 formatIndex(point.openCommandAddress()),
                 formatIndex(point.synchronizeAddress()),
@@ -99,13 +102,23 @@ public final class Dnp3PointListCsv {
                         ? ""
                         : point.commandType().getName(),
                 Objects.toString(point.directExecute(), ""),
-                Objects.toString(point.pulseMs(), ""));
+                Objects.toString(point.pulseMs(), "")));
+        if (point.isPower()) {
+            cells.add(formatDecimal(point.mwPerUnit()));
+        }
+        return formatCells(cells.toArray());
+    }
+
+    /** Release 4.0.0 rejects the column of power, so a list without power omits it. */
+    public static String formatHeader(boolean hasPower) {
+        return formatCells(Stream.concat(COLUMNS.required().stream(), COLUMNS.optional().stream())
+                .filter(column -> hasPower || !column.equals(MW_PER_UNIT))
+                .toArray());
     }
 
     static byte[] formatTable(Dnp3PointList pointList) {
-        StringBuilder text =
-                new StringBuilder(formatCells(Stream.concat(COLUMNS.required().stream(), COLUMNS.optional().stream())
-                        .toArray()));
+        StringBuilder text = new StringBuilder(formatHeader(
+                pointList.stations().values().stream().flatMap(List::stream).anyMatch(Dnp3Point::isPower)));
         pointList
                 .stations()
                 .forEach((station, points) -> points.forEach(point -> text.append(formatRow(station, point))));
@@ -132,13 +145,14 @@ public final class Dnp3PointListCsv {
                 parseNumber(row, OUTSTATION_ADDRESS, DataLinkFrame.MAX_ADDRESS),
                 parseIndex(row, ADDRESS, type, type.isInModel()),
                 parseIndex(row, OPEN_ADDRESS, type, type == Dnp3PointType.SINGLE_PAIR),
-                type.isSensor() ? parseFactor(row) : 0,
+                parseKvPerUnit(row, type),
                 commandType,
                 parseIndex(row, COMMAND_ADDRESS, type, hasCommand),
                 parseIndex(row, OPEN_COMMAND_ADDRESS, type, hasOpenCommand),
                 parseIndex(row, SYNCHRONIZE_ADDRESS, type, hasSynchronize),
                 parseDirectExecute(row),
-                row.get(PULSE_MS).isEmpty() ? null : parseNumber(row, PULSE_MS, Dnp3Point.MAX_PULSE_MS));
+                row.get(PULSE_MS).isEmpty() ? null : parseNumber(row, PULSE_MS, Dnp3Point.MAX_PULSE_MS),
+                parseMwPerUnit(row, type));
     }
 
     private static Dnp3PointType parseType(Row row) {

@@ -25,7 +25,7 @@ public final class InputDecoder {
     public static int decodeValue(Dnp3Point point, InputValue input) {
         boolean isSensor = point.type().isSensor();
         if ((input.flags() & ~(isSensor ? RESERVED_ANALOG_FLAG : RESERVED_FLAG)) != InputValue.ONLINE) {
-            return RawValue.getBadQuality(isSensor);
+            return RawValue.getBadQuality(point);
         }
         int state = (int) input.value();
         return switch (point.type()) {
@@ -34,7 +34,7 @@ public final class InputDecoder {
             case SINGLE_PAIR -> toPosition((state == 1) == (input.index() == point.address()));
             case SINGLE -> toPosition(state == 1);
             case SINGLE_INVERTED -> toPosition(state == 0);
-            case ANALOG -> RawValue.toVolts(point.kvPerUnit(), input.value());
+            case ANALOG -> RawValue.scaleMeasurement(point, input.value());
             case PASS_THROUGH ->
                 throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };

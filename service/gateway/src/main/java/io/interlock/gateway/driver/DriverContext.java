@@ -1,6 +1,7 @@
 package io.interlock.gateway.driver;
 
 import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.power.PowerReporter;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.stream.StationSession;
@@ -21,6 +22,7 @@ public record DriverContext(
         List<EventLoop> loops,
         Supplier<ClusterView> cluster,
         StreamQueue queue,
+        PowerReporter power,
         GatewayAlarms alarms,
         DiagnosisReporter diagnoses,
 

@@ -21,6 +21,40 @@ public interface ObjectListener {
         public static final EventDetails NONE = new EventDetails(null, false, null);
     }
 
+    /** Discards all data. */
+    ObjectListener IGNORING = new ObjectListener() {
+        @Override
+        public void onPollStart() {}
+
+        @Override
+        public boolean onPollValue(int rawValue, long sendTimeNs, long nowNs) {
+            return false;
+        }
+
+        @Override
+        public void onOmission() {}
+
+        @Override
+        public boolean onEvent(int rawValue, EventDetails details, long nowNs) {
+            return false;
+        }
+
+        @Override
+        public boolean onUndatedValue(int rawValue) {
+            return false;
+        }
+
+        @Override
+        public boolean onUndecodableValue(long nowNs) {
+            return false;
+        }
+
+        @Override
+        public boolean needsEventDetails(long nowNs) {
+            return false;
+        }
+    };
+
     void onPollStart();
 
     /** The driver asserts that {@code rawValue} answers the latest poll, or an earlier request from {@code sendTimeNs} on. */

@@ -8,8 +8,14 @@ import java.util.List;
  * The switches and sensors of one station, without the addresses of its protocol.
  *
  * @param maxCommandDelayMs how long after its deadline the station may still accept a command
+ * @param powerPoints their indexes continue those of {@code points}
  */
-public record PointLayout(String station, StationProfile profile, long maxCommandDelayMs, List<Point> points) {
+public record PointLayout(
+        String station,
+        StationProfile profile,
+        long maxCommandDelayMs,
+        List<Point> points,
+        List<PowerPoint> powerPoints) {
     /**
      * A switch or sensor.
      *
@@ -19,6 +25,10 @@ public record PointLayout(String station, StationProfile profile, long maxComman
      */
     public record Point(String id, boolean isSensor, int pollGroup, int contactCount, boolean canSynchronize) {}
 
+    /** A terminal whose active power the station measures. */
+    public record PowerPoint(String id, int pollGroup) {}
+
+    /** Returns the groups that have a switch or sensor. */
     public List<Integer> listPollGroups() {
         return points.stream().map(Point::pollGroup).distinct().toList();
     }

@@ -4,6 +4,7 @@ import io.interlock.core.api.Sha256;
 import io.interlock.core.api.telemetry.StationSetup;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +25,9 @@ public final class StationSetups {
     private static StationSetup describeStation(DialedStation station, @Nullable ProxySettings proxy) {
         StationSettings settings = station.settings();
         Map<String, Long> rowHashes = new TreeMap<>();
-        for (var line : station.formatRows().entrySet()) {
+        Map<String, String> rows = new HashMap<>(station.formatRows());
+        station.createLayout().powerPoints().forEach(point -> rows.remove(point.id()));
+        for (var line : rows.entrySet()) {
             String row = settings.address() + "," + line.getValue();
             rowHashes.put(
                     line.getKey(),

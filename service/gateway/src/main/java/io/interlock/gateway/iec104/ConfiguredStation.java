@@ -4,6 +4,7 @@ import io.interlock.gateway.driver.DialedStation;
 import io.interlock.gateway.driver.PointLayout;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointListCsv;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +19,12 @@ public record ConfiguredStation(Iec104Station settings, List<PointAddress> point
         return rows;
     }
 
-    /** Returns the rows of the switches and sensors, in the order of {@link #createLayout}. */
+    /** Returns the rows of the switches and sensors, and then those of power, in the order of {@link #createLayout}. */
     public List<PointAddress> listModelPoints() {
-        return points.stream().filter(point -> point.type().isInModel()).toList();
+        return points.stream()
+                .filter(point -> point.type().isInModel())
+                .sorted(Comparator.comparing(PointAddress::isPower))
+                .toList();
     }
 
     /** Each common address is a poll group. */
@@ -31,12 +35,17 @@ public record ConfiguredStation(Iec104Station settings, List<PointAddress> point
                 settings.getProfile(),
                 settings.getMaxCommandDelayMs(),
                 listModelPoints().stream()
+                        .filter(point -> !point.isPower())
                         .map(point -> new PointLayout.Point(
                                 point.point(),
                                 point.type().isSensor(),
                                 point.commonAddress(),
                                 point.listMonitoredAddresses().size(),
                                 point.listCommandAddresses().contains(point.synchronizeAddress())))
+                        .toList(),
+                points.stream()
+                        .filter(PointAddress::isPower)
+                        .map(point -> new PointLayout.PowerPoint(point.point(), point.commonAddress()))
                         .toList());
     }
 

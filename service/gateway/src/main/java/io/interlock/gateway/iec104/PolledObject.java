@@ -30,7 +30,7 @@ final class PolledObject {
         this.address = address;
         this.settings = settings;
         this.listener = listener;
-        badQuality = RawValue.getBadQuality(point.type().isSensor());
+        badQuality = RawValue.getBadQuality(point);
     }
 
     int getCommonAddress() {

@@ -14,7 +14,7 @@ public final class ValueDecoder {
 
     public static int decodeValue(PointAddress point, AsduType type, InformationObject object) {
         if (!object.hasGoodQuality(type)) {
-            return RawValue.getBadQuality(point.type().isSensor());
+            return RawValue.getBadQuality(point);
         }
         return switch (point.type()) {
             case DOUBLE -> RawValue.decodeDoublePoint(object.getDoubleState(), false);
@@ -22,10 +22,10 @@ public final class ValueDecoder {
             case SINGLE_PAIR -> toPosition(object.isOn() == (object.address() == point.address()));
             case SINGLE -> toPosition(object.isOn());
             case SINGLE_INVERTED -> toPosition(!object.isOn());
-            case FLOAT -> RawValue.toVolts(point.kvPerUnit(), Float.intBitsToFloat(object.value()));
-            case SCALED -> RawValue.toVolts(point.kvPerUnit(), (short) object.value());
+            case FLOAT -> RawValue.scaleMeasurement(point, Float.intBitsToFloat(object.value()));
+            case SCALED -> RawValue.scaleMeasurement(point, (short) object.value());
             case NORMALIZED ->
-                RawValue.toVolts(point.kvPerUnit(), (short) object.value() / InformationObject.NORMALIZED_RANGE);
+                RawValue.scaleMeasurement(point, (short) object.value() / InformationObject.NORMALIZED_RANGE);
             case OVERFLOW, PASS_THROUGH ->
                 throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };

@@ -226,8 +226,12 @@ public final class OwnershipAgent implements OutstationListener {
     @Override
     public void onEarlyEvent(
             String station, int pointIndex, int contactIndex, int rawValue, ObjectListener.EventDetails details) {
-        PointLayout.Point point =
-                requireNonNull(layoutsByStation.get(station)).points().get(pointIndex);
+        List<PointLayout.Point> points =
+                requireNonNull(layoutsByStation.get(station)).points();
+        if (pointIndex >= points.size()) {
+            return;
+        }
+        PointLayout.Point point = points.get(pointIndex);
         Position position = earlyEvents.addEvent(station, point, contactIndex, rawValue);
         if (position != null) {
             createStream(station)

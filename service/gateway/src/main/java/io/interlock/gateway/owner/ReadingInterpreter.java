@@ -60,6 +60,8 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     private final Map<String, Point> pointsById = new HashMap<>();
     private final PointImage image;
     private final SwitchEventReporter events;
+    private final PowerInterpreter power;
+    private final List<Integer> pollGroups;
     private final CommonAddressAlarm exclusionAlarm;
     private final Map<String, String> pendingDevicesByPermit = new LinkedHashMap<>();
     private StationWatermark watermark;
@@ -192,6 +194,8 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         this.loop = loop;
         this.fenceNs = fenceNs;
         image = layout.createImage();
+        power = new PowerInterpreter(layout, context);
+        pollGroups = layout.listPollGroups();
         for (PointLayout.Point definition : layout.points()) {
             points.add(new Point(points.size(), definition));
             pointsById.put(definition.id(), points.getLast());
@@ -291,7 +295,9 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
 
     @Override
     public ObjectListener getObjectListener(int pointIndex, int contactIndex) {
-        return points.get(pointIndex).contacts.get(contactIndex);
+        return pointIndex < points.size()
+                ? points.get(pointIndex).contacts.get(contactIndex)
+                : power.getObjectListener(pointIndex - points.size());
     }
 
     @Override
@@ -301,6 +307,13 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
 
     @Override
     public void onPollEnd(int pollGroup, long sendTimeNs, boolean wasQueueEmpty) {
+        if (stream.isGranted() && !stream.isEnded()) {
+            power.endPoll(pollGroup, sendTimeNs);
+        }
+        if (!pollGroups.contains(pollGroup)) {
+            // The group has only power.
+            return;
+        }
         long nowNs = loop.getMonotonicTimeNs();
         watermark.recordPoll(pollGroup, sendTimeNs);
         lastPollStationClockMs = stream.getConnection().toStationClockMs(sendTimeNs);
@@ -455,6 +468,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         long gapNs = loop.getMonotonicTimeNs();
         quarantineEndNs = gapNs + Math.max(0, fenceNs - gapNs) + cacheAgeNs;
         earliestCurrentPollNs = gapNs + Math.max(0, fenceNs - gapNs) + BACKLOG_DETECTION_NS;
+        power.startQuarantine(gapNs + Math.max(0, fenceNs - gapNs));
         hasReadings = false;
         events.startBacklog(gapNs);
         stream.appendRecord(new StreamRecord.QuarantineStarted(
@@ -524,7 +538,7 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
 
     private StationWatermark createWatermark() {
         return new StationWatermark(
-                layout.listPollGroups(),
+                pollGroups,
                 pollGroup -> !listPoints(point -> point.definition.pollGroup() == pollGroup)
                         .isEmpty(),
                 pollGroup -> points.stream()

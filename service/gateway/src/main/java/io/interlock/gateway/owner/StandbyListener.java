@@ -201,7 +201,7 @@ final class StandbyListener implements StationListener {
 
     @Override
     public ObjectListener getObjectListener(int pointIndex, int contactIndex) {
-        return points.get(pointIndex).contacts.get(contactIndex);
+        return pointIndex < points.size() ? points.get(pointIndex).contacts.get(contactIndex) : ObjectListener.IGNORING;
     }
 
     @Override

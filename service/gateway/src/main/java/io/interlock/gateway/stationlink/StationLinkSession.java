@@ -1,9 +1,12 @@
 package io.interlock.gateway.stationlink;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.power.PowerSource;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.PointImage;
@@ -21,7 +24,9 @@ import io.interlock.protocol.station.Subscribe;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of one station link, as {@code station_link.proto} specifies it. */
 final class StationLinkSession extends DriverSession {
@@ -34,6 +39,7 @@ final class StationLinkSession extends DriverSession {
     private final LinkLimiter limiter;
     private final long minProbeIntervalNs;
     private String station = "";
+    private @Nullable PowerSource power;
     private boolean isSubscribed;
     private boolean isUnknownStationReported;
     private long subscribedIncarnation;
@@ -136,6 +142,10 @@ final class StationLinkSession extends DriverSession {
         }
         var header = new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation());
         PointImage image = StationMessages.createImage(snapshot);
+        List<String> powerPoints = StationMessages.listPowerPoints(snapshot);
+        if (power == null || !power.getPointIds().equals(powerPoints)) {
+            power = new PowerSource(context.power(), station, powerPoints, this::reportProblem);
+        }
         ChangeStream current = getStream();
         if (current != null && current.tryRefreshImage(header, snapshot.getSequence(), image)) {
             return;
@@ -161,8 +171,14 @@ final class StationLinkSession extends DriverSession {
 
     private void applyEcho(ChangeStream stream, ProbeEcho echo) {
         StationMessages.checkSequence("echo.sequence", echo.getSequence(), stream.getSequence());
-        probes.acceptEcho(echo.getProbeId())
-                .ifPresent(sendTimeNs -> stream.advanceWatermark(sendTimeNs, echo.getStationClockMs()));
+        PowerSource source = requireNonNull(power);
+        int[] powersKw = StationMessages.readPowersKw(echo, source.getPointIds().size());
+        probes.acceptEcho(echo.getProbeId()).ifPresent(sendTimeNs -> {
+            stream.advanceWatermark(sendTimeNs, echo.getStationClockMs());
+            if (powersKw.length == source.getPointIds().size()) {
+                source.publishValues(powersKw, powersKw, sendTimeNs);
+            }
+        });
     }
 
     private static void applyCommandUpdate(ChangeStream stream, CommandUpdate update) {

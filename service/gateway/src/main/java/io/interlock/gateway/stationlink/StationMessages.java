@@ -14,12 +14,16 @@ import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.Point;
 import io.interlock.protocol.station.PointUpdates;
+import io.interlock.protocol.station.ProbeEcho;
 import io.interlock.protocol.station.Snapshot;
 import io.interlock.protocol.station.StationMessage;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Validates the messages of the station link and converts them to and from domain types. */
 final class StationMessages {
@@ -55,6 +59,27 @@ final class StationMessages {
             points.add(new PointImage.Declaration(point.getId(), point.getIsSensor(), point.getValue()));
         }
         return new PointImage(points);
+    }
+
+    static List<String> listPowerPoints(Snapshot snapshot) {
+        checkRange("the size of snapshot.power_points", snapshot.getPowerPointsCount(), 0, StationProtocol.MAX_POINTS);
+        Set<String> ids = new HashSet<>();
+        for (String id : snapshot.getPowerPointsList()) {
+            if (!ids.add(id)) {
+                throw new InvalidInputException("power point '" + id + "' is declared twice");
+            }
+        }
+        return snapshot.getPowerPointsList();
+    }
+
+    static int[] readPowersKw(ProbeEcho echo, int pointCount) {
+        if (echo.getPowerKwCount() != 0 && echo.getPowerKwCount() != pointCount) {
+            throw new InvalidInputException("echo.power_kw has " + echo.getPowerKwCount()
+                    + " values, but snapshot.power_points has " + pointCount + " ids");
+        }
+        int[] powersKw = new int[echo.getPowerKwCount()];
+        Arrays.setAll(powersKw, echo::getPowerKw);
+        return powersKw;
     }
 
     static void checkUpdates(PointUpdates updates, PointImage image) {

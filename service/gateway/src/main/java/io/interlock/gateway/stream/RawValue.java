@@ -2,7 +2,9 @@ package io.interlock.gateway.stream;
 
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.model.Position;
+import io.interlock.protocol.pointlist.ListedPoint;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,19 @@ public final class RawValue {
         return Double.isFinite(measuredValue)
                 ? Math.clamp(Math.round(Math.abs(measuredValue) * kvPerUnit * 1000), 0, Integer.MAX_VALUE)
                 : StationProtocol.BAD_QUALITY_VOLTS;
+    }
+
+    public static int getBadQuality(ListedPoint point) {
+        return point.isPower()
+                ? PowerReport.BAD_QUALITY
+                : getBadQuality(point.type().isSensor());
+    }
+
+    /** Returns volts for a sensor, and kilowatts or {@link PowerReport#BAD_QUALITY} for a power point. */
+    public static int scaleMeasurement(ListedPoint point, double measuredValue) {
+        return point.isPower()
+                ? PowerReport.toKilowatts(point.mwPerUnit() * measuredValue)
+                : toVolts(point.kvPerUnit(), measuredValue);
     }
 
     /** Combines the positions that the two contacts of a pair indicate, as a double point would. */

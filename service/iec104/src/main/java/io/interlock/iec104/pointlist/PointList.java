@@ -36,8 +36,34 @@ public record PointList(SequencedMap<String, StationAddresses> stations) {
             CommandType commandType,
             int commandAddress,
             int synchronizeAddress,
-            CommandOptions options)
+            CommandOptions options,
+            double mwPerUnit)
             implements ListedPoint {
+        public PointAddress(
+                String point,
+                PointType type,
+                int commonAddress,
+                int address,
+                int openAddress,
+                double kvPerUnit,
+                CommandType commandType,
+                int commandAddress,
+                int synchronizeAddress,
+                CommandOptions options) {
+            this(
+                    point,
+                    type,
+                    commonAddress,
+                    address,
+                    openAddress,
+                    kvPerUnit,
+                    commandType,
+                    commandAddress,
+                    synchronizeAddress,
+                    options,
+                    0);
+        }
+
         public PointAddress(
                 String point,
                 PointType type,
@@ -59,6 +85,22 @@ public record PointList(SequencedMap<String, StationAddresses> stations) {
                     commandAddress,
                     synchronizeAddress,
                     CommandOptions.DEFAULT);
+        }
+
+        public static PointAddress createPower(
+                String point, PointType type, int commonAddress, int address, double mwPerUnit) {
+            return new PointAddress(
+                    point,
+                    type,
+                    commonAddress,
+                    address,
+                    NO_ADDRESS,
+                    0,
+                    CommandType.DOUBLE,
+                    NO_ADDRESS,
+                    NO_ADDRESS,
+                    CommandOptions.DEFAULT,
+                    mwPerUnit);
         }
 
         /** Returns a point with one monitored object and no command. */

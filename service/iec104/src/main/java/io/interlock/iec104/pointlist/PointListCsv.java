@@ -6,6 +6,7 @@ import static io.interlock.protocol.pointlist.PointTable.COMMAND_ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.COMMAND_TYPE;
 import static io.interlock.protocol.pointlist.PointTable.DIRECT_EXECUTE;
 import static io.interlock.protocol.pointlist.PointTable.KV_PER_UNIT;
+import static io.interlock.protocol.pointlist.PointTable.MW_PER_UNIT;
 import static io.interlock.protocol.pointlist.PointTable.OPEN_ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.POINT;
 import static io.interlock.protocol.pointlist.PointTable.STATION;
@@ -15,8 +16,9 @@ import static io.interlock.protocol.pointlist.PointTable.createCellError;
 import static io.interlock.protocol.pointlist.PointTable.formatCells;
 import static io.interlock.protocol.pointlist.PointTable.formatDecimal;
 import static io.interlock.protocol.pointlist.PointTable.parseDirectExecute;
-import static io.interlock.protocol.pointlist.PointTable.parseFactor;
 import static io.interlock.protocol.pointlist.PointTable.parseInteger;
+import static io.interlock.protocol.pointlist.PointTable.parseKvPerUnit;
+import static io.interlock.protocol.pointlist.PointTable.parseMwPerUnit;
 
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
@@ -60,7 +62,8 @@ public final class PointListCsv {
                     SYNCHRONIZE_ADDRESS,
                     COMMAND_TYPE,
                     DIRECT_EXECUTE,
-                    COMMAND_QUALIFIER),
+                    COMMAND_QUALIFIER,
+                    MW_PER_UNIT),
             List.of());
 
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[\\s,;|/+]+");
@@ -90,8 +93,9 @@ public final class PointListCsv {
         return new PointList(parser.stations);
     }
 
-    public static byte[] formatTable(PointList pointList) {
-        StringBuilder text = new StringBuilder(formatCells(
+    /** Release 4.0.0 rejects the column of power, so a list without power omits it. */
+    public static String formatHeader(boolean hasPower) {
+        List<String> columns = new ArrayList<>(List.of(
                 STATION,
                 POINT,
                 TYPE,
@@ -104,6 +108,15 @@ public final class PointListCsv {
                 OPEN_ADDRESS,
                 DIRECT_EXECUTE,
                 COMMAND_QUALIFIER));
+        if (hasPower) {
+            columns.add(MW_PER_UNIT);
+        }
+        return formatCells(columns.toArray());
+    }
+
+    public static byte[] formatTable(PointList pointList) {
+        StringBuilder text = new StringBuilder(formatHeader(pointList.stations().values().stream()
+                .anyMatch(station -> station.points().stream().anyMatch(PointAddress::isPower))));
         for (StationAddresses station : pointList.stations().values()) {
             station.points().forEach(point -> text.append(formatRow(station.station(), point)));
         }
@@ -111,7 +124,7 @@ public final class PointListCsv {
     }
 
     /** Returns the canonical line of {@code point}, which does not depend on how a spreadsheet saved it. A verification
-     * holds only while this line is unchanged, so the last two cells are omitted when empty. */
+     * holds only while this line is unchanged, so the last three cells are omitted when empty. */
     public static String formatRow(String station, PointAddress point) {
         CommandOptions options = point.options();
         List<Object> cells = new ArrayList<>(List.of(
@@ -120,14 +133,17 @@ public final class PointListCsv {
                 point.type().getName(),
                 point.commonAddress(),
                 formatAddress(point.address()),
-                point.type().isSensor() ? formatDecimal(point.kvPerUnit()) : "",
+                point.kvPerUnit() != 0 ? formatDecimal(point.kvPerUnit()) : "",
                 formatAddress(point.commandAddress()),
                 formatAddress(point.synchronizeAddress()),
                 formatCommandType(point),
                 formatAddress(point.openAddress())));
-        if (options.directExecute() != null || options.qualifier() != null) {
+        if (options.directExecute() != null || options.qualifier() != null || point.isPower()) {
             cells.add(Objects.toString(options.directExecute(), ""));
             cells.add(Objects.toString(options.qualifier(), ""));
+        }
+        if (point.isPower()) {
+            cells.add(formatDecimal(point.mwPerUnit()));
         }
         return formatCells(cells.toArray());
     }
@@ -175,14 +191,15 @@ public final class PointListCsv {
                 parseCommonAddress(row),
                 parseRequiredAddress(row, ADDRESS, type, !isPassThrough),
                 parseRequiredAddress(row, OPEN_ADDRESS, type, type == PointType.SINGLE_PAIR),
-                type.isSensor() ? parseFactor(row) : 0,
+                parseKvPerUnit(row, type),
                 isPassThrough ? CommandType.DOUBLE : parseCommandType(row),
                 isPassThrough
                         ? parseObjectAddress(row, COMMAND_ADDRESS)
                         : parseCommandAddress(row, COMMAND_ADDRESS, type),
                 parseCommandAddress(row, SYNCHRONIZE_ADDRESS, type),
                 new CommandOptions(
-                        parseDirectExecute(row), parseQualifier(row), isPassThrough ? parseKinds(row) : Set.of()));
+                        parseDirectExecute(row), parseQualifier(row), isPassThrough ? parseKinds(row) : Set.of()),
+                parseMwPerUnit(row, type));
     }
 
     private static @Nullable Integer parseQualifier(Row row) {

@@ -42,6 +42,9 @@ public final class PointListGenerator {
     }
 
     private static PointAddress createPoint(ModelPoint point, int commonAddress, int address) {
+        if (point.isPower()) {
+            return PointAddress.createPower(point.id(), PointType.FLOAT, commonAddress, address, 1);
+        }
         if (point.isSensor()) {
             return PointAddress.createMonitored(point.id(), PointType.FLOAT, commonAddress, address, 1);
         }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationSetup;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.BacklogRequest.class, name = "backlogRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.LinkTestSuccess.class, name = "linkTestSuccess"),
     @JsonSubTypes.Type(value = GatewayToReplica.StreamUpload.class, name = "streamUpload"),
+    @JsonSubTypes.Type(value = GatewayToReplica.PowerBatch.class, name = "powerBatch"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
@@ -55,6 +57,14 @@ public sealed interface GatewayToReplica {
      */
     @SinceLevel(5)
     record ContactReply(long id) implements GatewayToReplica {}
+
+    /**
+     * Follows a {@link ReplicaToGateway.PowerDemand}, and is never repeated. The leader ignores one whose {@code term} is not its own.
+     *
+     * @param batchId increases in one process
+     */
+    @SinceLevel(PowerReport.FORMAT_LEVEL)
+    record PowerBatch(long term, long batchId, List<PowerReport> reports) implements GatewayToReplica {}
 
     /**
      * Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}.

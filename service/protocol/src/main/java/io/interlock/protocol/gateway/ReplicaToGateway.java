@@ -9,6 +9,7 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.api.telemetry.RelayedEvent;
 import io.interlock.core.api.telemetry.StreamBatch;
 import io.interlock.core.api.telemetry.StreamRecord;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.Successor.class, name = "successor"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LinkTest.class, name = "linkTest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.StreamCommitted.class, name = "streamCommitted"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.PowerDemand.class, name = "powerDemand"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.PowerCommitted.class, name = "powerCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ActiveAlarms.class, name = "activeAlarms"),
     @JsonSubTypes.Type(value = ReplicaToGateway.DeliverCommand.class, name = "deliverCommand")
@@ -211,6 +214,17 @@ public sealed interface ReplicaToGateway {
                     .toList();
         }
     }
+
+    /** Follows each {@link LeaderHeartbeat} while the model has power points. */
+    @SinceLevel(PowerReport.FORMAT_LEVEL)
+    record PowerDemand() implements ReplicaToGateway {}
+
+    /** Acknowledges a {@link GatewayToReplica.PowerBatch}, with the layout of each station whose report had another one. */
+    @SinceLevel(PowerReport.FORMAT_LEVEL)
+    record PowerCommitted(long batchId, List<PowerLayout> layouts) implements ReplicaToGateway {}
+
+    /** The ids and deadbands of a station's power points, in the order of a {@link PowerReport} with {@code hash}. */
+    record PowerLayout(String station, int hash, List<String> points, List<Integer> deadbandsKw) {}
 
     /** A sensor is live at {@code liveThresholdKv} or more. */
     record SensorThreshold(String sensor, double liveThresholdKv) {}

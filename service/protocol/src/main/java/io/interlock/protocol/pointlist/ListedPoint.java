@@ -8,9 +8,10 @@ public interface ListedPoint {
     interface Type {
         String getName();
 
-        /** Returns true for a switch or sensor. */
+        /** Returns true for a switch, sensor or power point. */
         boolean isInModel();
 
+        /** Returns true for a measurement, also one of power. */
         boolean isSensor();
 
         /** Returns true if the only contact of this type shows the target of a close or an opening from the start of the travel. */
@@ -24,6 +25,15 @@ public interface ListedPoint {
     String point();
 
     Type type();
+
+    double kvPerUnit();
+
+    /** Returns the factor from a measured value to the MW that flow into the equipment; 0 unless the row is a power point. */
+    double mwPerUnit();
+
+    default boolean isPower() {
+        return mwPerUnit() != 0;
+    }
 
     boolean hasCommandAddress();
 

@@ -39,7 +39,12 @@ public final class PointListValidator {
             }
             ModelPoint expected = missingPoints.remove(point.point());
             String element = describePoint(station, point.point());
-            if (expected == null) {
+            if (point.isPower() && (expected == null || !expected.isPower())) {
+                addError(element + " has " + PointTable.MW_PER_UNIT + ", but is no power point of that station; "
+                        + describePowerPoints(expectedPoints));
+            } else if (expected != null && expected.isPower() && !point.isPower()) {
+                addError(element + " is a power point, so it needs a measurement type and " + PointTable.MW_PER_UNIT);
+            } else if (expected == null) {
                 addError(element + " is not a switch or sensor of that station in the model");
             } else if (expected.isSensor() != point.type().isSensor()) {
                 addError(element + " has type " + point.type().getName() + ", but is a "
@@ -48,9 +53,24 @@ public final class PointListValidator {
                 checkSwitch(element, point, expected);
             }
         }
-        missingPoints
-                .keySet()
-                .forEach(point -> addError(describePoint(station, point) + " has no row, so it is always unknown"));
+        missingPoints.values().stream()
+                .filter(point -> !point.isPower())
+                .forEach(
+                        point -> addError(describePoint(station, point.id()) + " has no row, so it is always unknown"));
+        List<ModelPoint> unmeasured =
+                missingPoints.values().stream().filter(ModelPoint::isPower).toList();
+        if (!unmeasured.isEmpty() && points.stream().anyMatch(ListedPoint::isPower)) {
+            addWarning("station '" + station + "' measures no power at " + unmeasured.size()
+                    + " terminal(s), starting with '" + unmeasured.getFirst().id() + "'");
+        }
+    }
+
+    private static String describePowerPoints(List<ModelPoint> expectedPoints) {
+        return expectedPoints.stream()
+                .filter(ModelPoint::isPower)
+                .findFirst()
+                .map(point -> "'point-list generate' lists them, such as '" + point.id() + "'")
+                .orElse("it has none, because the model has no ratingMw or no equipment there");
     }
 
     private void checkSwitch(String element, ListedPoint point, ModelPoint expected) {

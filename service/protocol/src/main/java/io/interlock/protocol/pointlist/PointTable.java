@@ -25,6 +25,7 @@ public final class PointTable {
     public static final String ADDRESS = "address";
     public static final String OPEN_ADDRESS = "open_address";
     public static final String KV_PER_UNIT = "kv_per_unit";
+    public static final String MW_PER_UNIT = "mw_per_unit";
     public static final String COMMAND_ADDRESS = "command_address";
     public static final String SYNCHRONIZE_ADDRESS = "synchronize_address";
     public static final String COMMAND_TYPE = "command_type";
@@ -33,6 +34,11 @@ public final class PointTable {
     private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
     private static final Pattern DECIMAL = Pattern.compile("\\+?(?:\\d{0,12}[.,])?\\d{1,20}(?:[eE][+-]?\\d{1,2})?");
     private static final Pattern THOUSANDS_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+
+    /** A spreadsheet may write a typographic minus, or the apostrophe that keeps a cell from being a formula. */
+    private static final Pattern MINUS_SIGN = Pattern.compile("'?[-\\u2212]");
+
+    private static final Pattern POWER_POINT = Pattern.compile("(line|transformer|load|source):");
 
     private final Map<String, Long> lineNumbersByElement = new HashMap<>();
 
@@ -76,15 +82,45 @@ public final class PointTable {
         return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
     }
 
-    public static double parseFactor(Row row) {
-        String cell = row.getRequired(KV_PER_UNIT);
-        if (THOUSANDS_OR_DECIMAL.matcher(cell).matches()) {
-            throw createCellError(
-                    row, KV_PER_UNIT, "an unambiguous number: remove a thousands separator, or append 0 to a fraction");
+    /** Returns 0 unless the row is a voltage sensor. */
+    public static double parseKvPerUnit(Row row, ListedPoint.Type type) {
+        if (!type.isSensor() || !row.get(MW_PER_UNIT).isEmpty()) {
+            return 0;
         }
-        double value = DECIMAL.matcher(cell).matches() ? Double.parseDouble(cell.replace(',', '.')) : 0;
+        if (row.get(KV_PER_UNIT).isEmpty()
+                && POWER_POINT.matcher(row.get(POINT)).lookingAt()) {
+            throw createCellError(row, MW_PER_UNIT, "the MW that a value of 1 stands for");
+        }
+        return parseMagnitude(row, KV_PER_UNIT, row.getRequired(KV_PER_UNIT), "a positive number");
+    }
+
+    /** Returns 0 unless the row is a power point. */
+    public static double parseMwPerUnit(Row row, ListedPoint.Type type) {
+        String cell = row.get(MW_PER_UNIT);
+        if (cell.isEmpty()) {
+            return 0;
+        }
+        if (!type.isSensor()) {
+            throw createCellError(row, MW_PER_UNIT, "an empty cell for type " + type.getName());
+        }
+        if (!row.get(KV_PER_UNIT).isEmpty()) {
+            throw createCellError(row, KV_PER_UNIT, "an empty cell, because the row has " + MW_PER_UNIT);
+        }
+        Matcher sign = MINUS_SIGN.matcher(cell);
+        boolean isNegative = sign.lookingAt();
+        double magnitude = parseMagnitude(
+                row, MW_PER_UNIT, isNegative ? cell.substring(sign.end()) : cell, "a number other than 0");
+        return isNegative ? -magnitude : magnitude;
+    }
+
+    private static double parseMagnitude(Row row, String column, String text, String expected) {
+        if (THOUSANDS_OR_DECIMAL.matcher(text).matches()) {
+            throw createCellError(
+                    row, column, "an unambiguous number: remove a thousands separator, or append 0 to a fraction");
+        }
+        double value = DECIMAL.matcher(text).matches() ? Double.parseDouble(text.replace(',', '.')) : 0;
         if (value <= 0) {
-            throw createCellError(row, KV_PER_UNIT, "a positive number");
+            throw createCellError(row, column, expected);
         }
         return value;
     }
@@ -98,7 +134,7 @@ public final class PointTable {
     }
 
     public static String formatDecimal(double value) {
-        String text = BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
-        return THOUSANDS_OR_DECIMAL.matcher(text).matches() ? text + "0" : text;
+        String text = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros().toPlainString();
+        return (value < 0 ? "-" : "") + (THOUSANDS_OR_DECIMAL.matcher(text).matches() ? text + "0" : text);
     }
 }

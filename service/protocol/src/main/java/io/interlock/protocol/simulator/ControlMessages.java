@@ -4,6 +4,7 @@ import static io.interlock.core.Ranges.checkNumber;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,19 @@ public final class ControlMessages {
             checkNumber("kv", kv, 0, MAX_KV);
         }
     }
+
+    /** The body of {@code PUT /power/{id}}. */
+    public record PowerUpdate(@Nullable Double mw, boolean badQuality) {
+        public PowerUpdate {
+            if (mw == null && !badQuality) {
+                throw new InvalidInputException("mw is required unless badQuality is true");
+            }
+            checkNumber("mw", mw, -ModelDefinition.MAX_POWER_MW, ModelDefinition.MAX_POWER_MW);
+        }
+    }
+
+    /** The reply to {@code GET /power/{id}}. {@code mw} is the report, and null for bad quality. */
+    public record PowerState(double trueMw, @Nullable Double mw) {}
 
     /** The body of {@code PUT /stations/{id}}. */
     public record StationUpdate(

@@ -306,6 +306,8 @@ public final class GatewayEndpoint {
                     leader.activeGateways().getOwners().submitUpload(session, upload, frameBytes);
                 }
             }
+            case GatewayToReplica.PowerBatch batch ->
+                PowerBatches.submitBatch(leader.sequencer(), session, batch, frameBytes);
             case GatewayToReplica.BacklogRequest request ->
                 RelayBacklogs.answerRequest(leader.sequencer(), session, request);
             case GatewayToReplica.HandoverRequest request ->
@@ -545,6 +547,7 @@ public final class GatewayEndpoint {
                     OldGateways.isRejected(leadership.sequencer().getSpeculativeState(), session)
                             ? OldGateways.REJECTION_CATALOG.catalogId()
                             : leadership.catalog().getCatalogId()));
+            PowerBatches.sendDemand(leadership.sequencer(), session);
         }
     }
 }

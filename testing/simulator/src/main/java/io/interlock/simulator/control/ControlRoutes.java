@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
 import io.interlock.protocol.simulator.ControlMessages.DropLinksRequest;
+import io.interlock.protocol.simulator.ControlMessages.PowerUpdate;
 import io.interlock.protocol.simulator.ControlMessages.RestartRequest;
 import io.interlock.protocol.simulator.ControlMessages.ScenarioRequest;
 import io.interlock.protocol.simulator.ControlMessages.SensorUpdate;
@@ -40,6 +41,9 @@ final class ControlRoutes {
             case "PUT /devices/{id}" -> requireApplied(field.updateDevice(id, Json.read(body, DeviceUpdate.class)));
             case "PUT /sensors/{id}" -> requireApplied(field.updateSensor(id, Json.read(body, SensorUpdate.class)));
             case "DELETE /sensors/{id}" -> requireApplied(field.updateSensor(id, null));
+            case "PUT /power/{id}" -> requireApplied(field.updatePower(id, Json.read(body, PowerUpdate.class)));
+            case "DELETE /power/{id}" -> requireApplied(field.updatePower(id, null));
+            case "GET /power/{id}" -> completedFuture(field.getPowerState(id));
             case "PUT /stations/{id}" -> requireApplied(field.updateStation(id, Json.read(body, StationUpdate.class)));
             case "POST /stations/{id}/restart" ->
                 requireApplied(field.restartStation(

@@ -68,6 +68,10 @@ public final class Dnp3Behaviors {
 
     /** Every second switch moves to the next outstation address, with two binary inputs and two outputs. */
     private static Dnp3Point mixPointType(Dnp3Point point) {
+        if (point.isPower()) {
+            // It counts kilowatts toward the busbar, at an outstation address of its own.
+            return Dnp3Point.createPower(point.point(), point.outstationAddress() + 2, point.address(), -0.001);
+        }
         if (!point.type().isSwitch()) {
             return point;
         }

@@ -17,6 +17,7 @@ import io.interlock.dnp3.outstation.ReadRequest;
 import io.interlock.dnp3.outstation.ResponsePacker;
 import io.interlock.dnp3.pointlist.Dnp3Point;
 import io.interlock.dnp3.pointlist.Dnp3PointType;
+import io.interlock.simulator.rtu.Measurements;
 import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.simulator.station.Station;
 import java.io.ByteArrayOutputStream;
@@ -158,8 +159,11 @@ final class InputEncoder {
         if (input.kind() == Kind.ANALOG) {
             return ByteBuffer.allocate(1 + Float.BYTES)
                     .order(ByteOrder.LITTLE_ENDIAN)
-                    .put((byte) (value < 0 ? InputValue.COMMUNICATION_LOST : InputValue.ONLINE))
-                    .putFloat(row == null || value < 0 ? 0 : (float) (value / 1000.0 / row.kvPerUnit()))
+                    .put((byte)
+                            (row == null || Measurements.isValid(row, value)
+                                    ? InputValue.ONLINE
+                                    : InputValue.COMMUNICATION_LOST))
+                    .putFloat(row == null ? 0 : (float) Measurements.convertToUnits(row, value))
                     .array();
         }
         return new byte[] {(byte) (row == null ? InputValue.ONLINE : encodeStatusFlags(row, input.index(), value))};

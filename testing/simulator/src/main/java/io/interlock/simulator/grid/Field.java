@@ -1,7 +1,9 @@
 package io.interlock.simulator.grid;
 
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.PowerPoints;
 import io.interlock.generator.physics.Outages;
 import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Counters;
@@ -9,6 +11,8 @@ import io.interlock.protocol.simulator.ControlMessages.DeviceState;
 import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
+import io.interlock.protocol.simulator.ControlMessages.PowerState;
+import io.interlock.protocol.simulator.ControlMessages.PowerUpdate;
 import io.interlock.protocol.simulator.ControlMessages.ScenarioRequest;
 import io.interlock.protocol.simulator.ControlMessages.SensorState;
 import io.interlock.protocol.simulator.ControlMessages.SensorUpdate;
@@ -31,6 +35,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +56,10 @@ public final class Field {
     private final Disturbances disturbances;
     private final Outages outages;
     private final Cancellable listener;
+
+    /** Null unless the model has a rating. */
+    private final @Nullable PowerMeters meters;
+
     private int updateRate;
     private boolean areUpdatesPositionChanges;
 
@@ -65,6 +74,12 @@ public final class Field {
         loop = environment.loop();
         stations = new StationRegistry(loop, catalog, this::prepareStationStart);
         equipment = new FieldEquipment(catalog, storedValues, isManual, environment, stations::publishValue);
+        meters = PowerPoints.hasRating(catalog.getModel())
+                ? new PowerMeters(loop, catalog, stations, equipment.getPhysics())
+                : null;
+        if (meters != null) {
+            equipment.setContactListener(meters::scheduleUpdate);
+        }
         drives = new Drives(environment, equipment, stations, isManual);
         disturbances = new Disturbances(environment, catalog, equipment);
         outages = new Outages(
@@ -109,6 +124,28 @@ public final class Field {
             equipment.forceSensor(sensor, PointCatalog.convertToVolts(update.kv()));
         }
         return stations.awaitStation(sensor.station());
+    }
+
+    /** Forces the report of a power point, or ends that if {@code update} is null. */
+    public CompletableFuture<Boolean> updatePower(String pointId, @Nullable PowerUpdate update) {
+        Integer valueKw = null;
+        if (update != null) {
+            valueKw = update.badQuality() || update.mw() == null
+                    ? PowerReport.BAD_QUALITY
+                    : PowerReport.toKilowatts(update.mw());
+        }
+        return stations.awaitStation(requireMeters().forceValue(pointId, valueKw));
+    }
+
+    public PowerState getPowerState(String pointId) {
+        return requireMeters().getState(pointId);
+    }
+
+    private PowerMeters requireMeters() {
+        if (meters == null) {
+            throw new UnknownElementException("the model has no ratingMw, and therefore no power point");
+        }
+        return meters;
     }
 
     public CompletableFuture<Boolean> updateStation(String stationId, StationUpdate update) {
@@ -215,13 +252,16 @@ public final class Field {
 
     private List<GridToHost.Point> prepareStationStart(String stationId) {
         drives.cancelWaitingOperations(stationId);
-        return catalog.getPoints(stationId).stream().map(this::describePoint).toList();
+        return Stream.concat(
+                        catalog.getPoints(stationId).stream().map(this::describePoint),
+                        meters == null ? Stream.of() : meters.describePoints(stationId).stream())
+                .toList();
     }
 
     private GridToHost.Point describePoint(FieldPoint point) {
         int nominalVolts = point instanceof Sensor sensor ? sensor.nominalVolts() : 0;
         return new GridToHost.Point(
-                point.id(), point instanceof Sensor, nominalVolts, equipment.getReportedValue(point));
+                point.id(), point instanceof Sensor, nominalVolts, equipment.getReportedValue(point), 0);
     }
 
     private void selectUpdateSource(boolean usePositionChanges) {
@@ -241,6 +281,9 @@ public final class Field {
 
     private void restoreNormalState() {
         selectUpdateSource(false);
+        if (meters != null) {
+            meters.clearForcedValues();
+        }
         drives.clearStuckDevices();
         drives.finishAllTravels();
         catalog.getStationIds().forEach(id -> stations.updateStation(id, new StationUpdate(false, 0)));

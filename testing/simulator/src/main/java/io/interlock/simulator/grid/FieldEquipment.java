@@ -44,6 +44,7 @@ final class FieldEquipment {
     private final Map<Integer, List<Sensor>> sensorsByNode = new HashMap<>();
     private final BitSet travelingDevices = new BitSet();
     private final BitSet bouncingDevices = new BitSet();
+    private Runnable contactListener = () -> {};
 
     FieldEquipment(
             PointCatalog catalog,
@@ -72,6 +73,11 @@ final class FieldEquipment {
                     .add(sensor);
             recordSensor(sensor);
         }
+    }
+
+    /** {@code listener} runs whenever a contact moves in a live part of the grid. */
+    void setContactListener(Runnable listener) {
+        contactListener = listener;
     }
 
     PhysicalGrid getPhysics() {
@@ -188,7 +194,11 @@ final class FieldEquipment {
         storedValues.put(device.index(), IS_STORED | bits);
         boolean closed = (bits & IS_CLOSED) != 0;
         List<Integer> changedNodes = new ArrayList<>();
+        boolean hasMoved = closed != isClosed(device);
         physics.setClosed(device.index(), closed, changedNodes::add);
+        if (hasMoved && (!changedNodes.isEmpty() || isLive(device.definition().node1()))) {
+            contactListener.run();
+        }
         // A station reports the voltage first, so that a completed command never precedes its effect.
         if (closed || !inverters.sustainVoltage(changedNodes)) {
             changedNodes.forEach(this::publishSensors);

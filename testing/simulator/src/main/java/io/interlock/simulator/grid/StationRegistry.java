@@ -74,9 +74,13 @@ final class StationRegistry {
     }
 
     void publishValue(FieldPoint point, int value) {
-        Registration registration = getRegistration(point.station());
+        publishValue(point.station(), point.indexInStation(), value);
+    }
+
+    void publishValue(String stationId, int indexInStation, int value) {
+        Registration registration = getRegistration(stationId);
         if (registration.host != null) {
-            registration.host.queueChange(registration.indexInHost, point.indexInStation(), value);
+            registration.host.queueChange(registration.indexInHost, indexInStation, value);
         }
     }
 

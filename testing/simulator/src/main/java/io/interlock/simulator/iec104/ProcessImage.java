@@ -7,6 +7,7 @@ import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import io.interlock.iec104.pointlist.PointType;
+import io.interlock.simulator.rtu.Measurements;
 import io.interlock.simulator.rtu.OutstationBehavior;
 import io.interlock.simulator.station.Station;
 import java.util.List;
@@ -96,8 +97,9 @@ final class ProcessImage {
     }
 
     private void addPoint(AsduPacker packer, PointAddress point, AsduType defaultType, int value, long timeTag) {
-        boolean omitsQuality =
-                point.type() == PointType.NORMALIZED && value >= 0 && behaviors.contains(OutstationBehavior.TYPE_21);
+        boolean omitsQuality = point.type() == PointType.NORMALIZED
+                && Measurements.isValid(point, value)
+                && behaviors.contains(OutstationBehavior.TYPE_21);
         AsduType type = omitsQuality ? AsduType.M_ME_ND_1 : defaultType;
         packer.addObject(type, point.commonAddress(), ValueEncoder.encodeValue(point, point.address(), value, timeTag));
         if (point.type() == PointType.SINGLE_PAIR) {

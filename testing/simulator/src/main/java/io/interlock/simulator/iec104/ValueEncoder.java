@@ -8,6 +8,7 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.simulator.rtu.Measurements;
 
 /** Converts the value of a simulated point, a {@code SwitchState} number or volts, to an information object. */
 final class ValueEncoder {
@@ -15,7 +16,7 @@ final class ValueEncoder {
 
     /** Returns the information object at {@code address}, which is one of the monitored addresses of {@code point}. */
     static InformationObject encodeValue(PointAddress point, int address, int value, long timeTag) {
-        double units = point.type().isSensor() ? value / 1000.0 / point.kvPerUnit() : 0;
+        double units = point.type().isSensor() ? Measurements.convertToUnits(point, value) : 0;
         int element = switch (point.type()) {
             case DOUBLE -> encodeDoublePoint(value, false);
             case DOUBLE_INVERTED -> encodeDoublePoint(value, true);
@@ -24,12 +25,13 @@ final class ValueEncoder {
             case SINGLE -> encodeSinglePoint(value, SWITCH_STATE_CLOSED_VALUE);
             case SINGLE_INVERTED -> encodeSinglePoint(value, SWITCH_STATE_OPEN_VALUE);
             case FLOAT -> Float.floatToIntBits((float) units);
-            case SCALED -> Math.clamp(Math.round(units), 0, Short.MAX_VALUE);
-            case NORMALIZED -> Math.clamp(Math.round(units * InformationObject.NORMALIZED_RANGE), 0, Short.MAX_VALUE);
+            case SCALED -> Math.clamp(Math.round(units), Short.MIN_VALUE, Short.MAX_VALUE);
+            case NORMALIZED ->
+                Math.clamp(Math.round(units * InformationObject.NORMALIZED_RANGE), Short.MIN_VALUE, Short.MAX_VALUE);
             case OVERFLOW, PASS_THROUGH ->
                 throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };
-        return new InformationObject(address, element, value < 0 ? INVALID : 0, timeTag);
+        return new InformationObject(address, element, Measurements.isValid(point, value) ? 0 : INVALID, timeTag);
     }
 
     private static int encodeDoublePoint(int value, boolean isInverted) {

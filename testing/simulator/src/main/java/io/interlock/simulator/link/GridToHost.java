@@ -22,11 +22,15 @@ public sealed interface GridToHost {
     Framing FRAMING = Framing.ofLengthPrefix(16 << 20);
 
     /**
-     * A switch or sensor.
+     * A switch, sensor or power point. The last is a sensor too, with a value in kilowatts.
      *
      * @param value encoded as on the station link: a {@code SwitchState} number, or volts
      */
-    record Point(String id, boolean isSensor, int nominalVolts, int value) {}
+    record Point(String id, boolean isSensor, int nominalVolts, int value, int powerDeadbandKw) {
+        public boolean isPower() {
+            return powerDeadbandKw > 0;
+        }
+    }
 
     /** The link faults of a station, and its share of the update rate in updates per second. */
     record Conditions(boolean silent, int lagMs, double updateRate) {}

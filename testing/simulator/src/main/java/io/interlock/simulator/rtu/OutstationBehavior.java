@@ -143,6 +143,13 @@ public enum OutstationBehavior {
     }
 
     private static PointAddress adaptPoint(PointAddress point, Set<OutstationBehavior> behaviors) {
+        if (point.isPower()) {
+            // It counts kilowatts toward the busbar, in a common address of its own.
+            return behaviors.contains(MIXED_POINT_TYPES)
+                    ? PointAddress.createPower(
+                            point.point(), point.type(), point.commonAddress() + 2, point.address(), -0.001)
+                    : point;
+        }
         if (point.type().isSensor() && behaviors.contains(TYPE_21)) {
             return PointAddress.createMonitored(
                     point.point(), PointType.NORMALIZED, point.commonAddress(), point.address(), 1000);

@@ -63,6 +63,10 @@ public final class ProtobufStationDriver implements ProtocolDriver {
 
     @Override
     public void queueUpdate(int pointIndex, int value) {
+        if (pointIndex >= station.getEventPointCount()) {
+            // Each echo has the current power.
+            return;
+        }
         if (queuedUpdates.getValuesCount() == MAX_UPDATES_PER_FRAME) {
             flushUpdates();
         }
@@ -71,6 +75,9 @@ public final class ProtobufStationDriver implements ProtocolDriver {
 
     @Override
     public boolean flushUpdates() {
+        if (queuedUpdates.getValuesCount() == 0) {
+            return false;
+        }
         PointUpdates updates = queuedUpdates.setFirstSequence(lastSequence + 1).build();
         queuedUpdates.clear();
         lastSequence += updates.getValuesCount();
@@ -125,7 +132,8 @@ public final class ProtobufStationDriver implements ProtocolDriver {
                 .setIncarnation(commands.advanceIncarnation(subscribe.getIncarnation()))
                 .addAllCommands(commands.getSnapshotUpdates());
         List<GridToHost.Point> points = station.getPoints();
-        for (int index = 0; index < points.size(); index++) {
+        points.stream().filter(GridToHost.Point::isPower).forEach(point -> snapshot.addPowerPoints(point.id()));
+        for (int index = 0; index < station.getEventPointCount(); index++) {
             snapshot.addPoints(Point.newBuilder()
                     .setId(points.get(index).id())
                     .setIsSensor(points.get(index).isSensor())
@@ -208,6 +216,11 @@ public final class ProtobufStationDriver implements ProtocolDriver {
                     station.getLoop().getMonotonicTimeNs() - arrivalTimeNs));
             station.runWhenCurrent(() -> {
                 echo.setSequence(lastSequence);
+                for (int index = station.getEventPointCount();
+                        index < station.getPoints().size();
+                        index++) {
+                    echo.addPowerKw(station.measurePowerKw(index));
+                }
                 output.send(StationMessage.newBuilder().setEcho(echo).build().toByteArray(), recordEcho);
             });
         }

@@ -1,5 +1,6 @@
 package io.interlock.simulator.station;
 
+import io.interlock.core.api.telemetry.PowerReport;
 import io.interlock.simulator.link.GridToHost;
 import io.interlock.simulator.link.GridToHost.Conditions;
 import io.interlock.simulator.link.GridToHost.Point;
@@ -24,6 +25,9 @@ public final class Station {
     /** Noise is at most 1/200 of the nominal voltage. */
     private static final int NOISE_DIVISOR = 200;
 
+    /** The noise of a power is at most this part of its deadband. */
+    private static final int POWER_NOISE_DIVISOR = 5;
+
     private final String id;
     private final SimulatorEnvironment environment;
     private final GridLink gridLink;
@@ -31,6 +35,10 @@ public final class Station {
     private final int[] values;
     private final int[] nominalVolts;
     private final int[] sensorIndexes;
+
+    /** The number of switches and sensors, which precede the power points. */
+    private final int eventPointCount;
+
     private final long epoch;
     private final long clockOriginNs;
     private final ProtocolDriver driver;
@@ -39,6 +47,7 @@ public final class Station {
     private long lastNoiseTimeNs;
     private double dueUpdateCount;
     private int queuedUpdateCount;
+    private boolean hasQueuedPower;
 
     Station(
             String id,
@@ -53,7 +62,9 @@ public final class Station {
         conditions = start.conditions();
         values = points.stream().mapToInt(Point::value).toArray();
         nominalVolts = points.stream().mapToInt(Point::nominalVolts).toArray();
-        sensorIndexes = IntStream.range(0, values.length)
+        eventPointCount =
+                (int) points.stream().filter(point -> !point.isPower()).count();
+        sensorIndexes = IntStream.range(0, eventPointCount)
                 .filter(index -> start.points().get(index).isSensor())
                 .toArray();
         RandomGenerator random = environment.random();
@@ -109,6 +120,20 @@ public final class Station {
         environment.eventListener().accept(event);
     }
 
+    /** Returns the index of the first power point. */
+    int getEventPointCount() {
+        return eventPointCount;
+    }
+
+    /** Returns the value of a power point, with noise unless it is 0 or invalid. */
+    int measurePowerKw(int pointIndex) {
+        int valueKw = values[pointIndex];
+        int amplitudeKw = points.get(pointIndex).powerDeadbandKw() / POWER_NOISE_DIVISOR;
+        return valueKw == 0 || !PowerReport.isPower(valueKw)
+                ? valueKw
+                : valueKw + environment.random().nextInt(-amplitudeKw, amplitudeKw + 1);
+    }
+
     ProtocolDriver getDriver() {
         return driver;
     }
@@ -124,14 +149,19 @@ public final class Station {
     void applyChange(int pointIndex, int value) {
         values[pointIndex] = value;
         driver.queueUpdate(pointIndex, value);
-        queuedUpdateCount++;
+        if (pointIndex < eventPointCount) {
+            queuedUpdateCount++;
+        } else {
+            hasQueuedPower = true;
+        }
     }
 
     void flushUpdates() {
-        if (queuedUpdateCount > 0 && driver.flushUpdates() && !conditions.silent()) {
+        if ((queuedUpdateCount > 0 || hasQueuedPower) && driver.flushUpdates() && !conditions.silent()) {
             gridLink.countSentUpdates(queuedUpdateCount);
         }
         queuedUpdateCount = 0;
+        hasQueuedPower = false;
     }
 
     void stop() {
@@ -149,7 +179,7 @@ public final class Station {
         for (; dueUpdateCount >= 1; dueUpdateCount--) {
             int pointIndex = sensorIndexes.length > 0 && random.nextBoolean()
                     ? sensorIndexes[random.nextInt(sensorIndexes.length)]
-                    : random.nextInt(values.length);
+                    : random.nextInt(eventPointCount);
             int value = values[pointIndex];
             // Any other voltage may be next to the checker's threshold, so it is repeated exactly.
             int amplitude = value == nominalVolts[pointIndex] ? value / NOISE_DIVISOR : 0;

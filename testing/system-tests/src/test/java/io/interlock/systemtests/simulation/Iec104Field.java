@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.dnp3.pointlist.Dnp3PointList;
 import io.interlock.gateway.dnp3.Dnp3Configuration;
 import io.interlock.gateway.dnp3.Dnp3Station;
@@ -36,7 +37,12 @@ record Iec104Field(
     static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of(), false);
 
     static Iec104Field create(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
-        PointList pointList = PointListGenerator.generatePointList(SimulatedCluster.MODEL);
+        return create(SimulatedCluster.MODEL, behaviorsByStation, pointListFile);
+    }
+
+    static Iec104Field create(
+            ModelDefinition model, Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
+        PointList pointList = PointListGenerator.generatePointList(model);
         pointList.stations().keySet().retainAll(behaviorsByStation.keySet());
         pointList.stations().values().forEach(PointListGenerator::addOverflowPoint);
         pointList
@@ -48,7 +54,12 @@ record Iec104Field(
     }
 
     static Iec104Field createDnp3(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
-        Dnp3PointList pointList = Dnp3PointList.generate(SimulatedCluster.MODEL);
+        return createDnp3(SimulatedCluster.MODEL, behaviorsByStation, pointListFile);
+    }
+
+    static Iec104Field createDnp3(
+            ModelDefinition model, Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
+        Dnp3PointList pointList = Dnp3PointList.generate(model);
         pointList.stations().keySet().retainAll(behaviorsByStation.keySet());
         pointList.stations().replaceAll((id, points) -> Dnp3Behaviors.adaptPoints(points, behaviorsByStation.get(id)));
         FileAccess.writeAtomically(pointListFile, pointList.formatTable());

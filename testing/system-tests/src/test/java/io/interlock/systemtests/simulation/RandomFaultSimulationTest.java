@@ -100,7 +100,7 @@ class RandomFaultSimulationTest {
         assertThat(List.of(holdCount.sum(), reclosingCount.sum())).allMatch(count -> count >= seedCount / 2);
     }
 
-    private static void runSeeds(int seedCount, LongFunction<SimulationRun.Summary> run) {
+    static void runSeeds(int seedCount, LongFunction<SimulationRun.Summary> run) {
         Map<Long, Throwable> failureBySeed = Collections.synchronizedMap(new TreeMap<>());
         List<SimulationRun.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()

@@ -83,16 +83,22 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(long seed, int replicaCount, RuleModes rules, Iec104Field iec104, String logOnlyId) {
+        this(seed, replicaCount, rules, iec104, logOnlyId, MODEL);
+    }
+
+    /** {@code model} must have the points of {@link #MODEL}. */
+    SimulatedCluster(
+            long seed, int replicaCount, RuleModes rules, Iec104Field iec104, String logOnlyId, ModelDefinition model) {
         this.iec104 = iec104;
         world = new SimulatedWorld(seed);
-        group = new SimulatedReplicaGroup(world, replicaCount, MODEL, rules, FormatLevel.NEWEST, logOnlyId);
+        group = new SimulatedReplicaGroup(world, replicaCount, model, rules, FormatLevel.NEWEST, logOnlyId);
         checkers.addAll(List.of(
                 new FreshnessChecker(device -> iec104.hidesTravel(device.substring(0, 1))),
                 new SingleUseChecker(),
                 new AccidentChecker()));
         log = new CommittedLog(world, group.getInitialSnapshot(), checkers);
         group.addObserver(log);
-        PointCatalog catalog = new PointCatalog(MODEL);
+        PointCatalog catalog = new PointCatalog(model);
         field = new Field(
                 createFieldEnvironment(world.startProcess("grid")),
                 catalog,

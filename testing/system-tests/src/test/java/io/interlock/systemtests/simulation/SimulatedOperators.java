@@ -15,6 +15,7 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.generator.GridLoading;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.simulation.SimulatedReplica;
@@ -99,7 +100,18 @@ final class SimulatedOperators {
                 SimulatedCluster.createNetwork().addNodes("node" + requestCount).buildDefinition();
         submitRequest(
                 "alice",
-                new Request.ProposeModel(createRequestId(), ModelCodec.encodeModel(model), "simulation"),
+                new Request.ProposeModel(
+                        createRequestId(),
+                        ModelCodec.encodeModel(
+                                cluster.log
+                                                        .getState()
+                                                        .getModel()
+                                                        .getPowerPoints()
+                                                        .size()
+                                                > 0
+                                        ? GridLoading.addToModel(model)
+                                        : model),
+                        "simulation"),
                 reply -> submitRequest(
                         "bob",
                         new Request.ApproveChange(createRequestId(), ((AdminChange) reply).id(), null),

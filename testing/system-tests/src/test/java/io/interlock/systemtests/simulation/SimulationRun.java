@@ -99,6 +99,10 @@ final class SimulationRun {
         checkFailedPermits(cluster);
         String archiveHash = checkArchives(cluster);
         assertThat(cluster.world.getFrameErrors()).isEmpty();
+        return summarizeRun(cluster, archiveHash);
+    }
+
+    static Summary summarizeRun(SimulatedCluster cluster, String archiveHash) {
         return new Summary(
                 cluster.world.getEventCount(),
                 archiveHash,
@@ -203,7 +207,7 @@ final class SimulationRun {
     }
 
     /** Requires that each replica, whatever snapshots it installed, equals the state that applied every entry. */
-    private static void checkStates(SimulatedCluster cluster) {
+    static void checkStates(SimulatedCluster cluster) {
         for (SimulatedReplica replica : cluster.group.getReplicas()) {
             StateSnapshot snapshot;
             do {
