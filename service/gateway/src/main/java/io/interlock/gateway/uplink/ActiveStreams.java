@@ -40,11 +40,11 @@ final class ActiveStreams {
         return queue.hasUrgentStream();
     }
 
-    /** Drains queued streams until the reports reach {@code maxItems}. */
-    List<StationReport> drainReports(ClusterView cluster, LogClock clock, int maxItems) {
+    /** Drains queued streams until the reports reach {@code maxItems} or {@code maxReports}. */
+    List<StationReport> drainReports(ClusterView cluster, LogClock clock, int maxItems, int maxReports) {
         List<StationReport> reports = new ArrayList<>();
         int itemCount = 0;
-        while (itemCount < maxItems) {
+        while (itemCount < maxItems && reports.size() < maxReports) {
             ChangeStream stream = queue.pollStream();
             if (stream == null) {
                 break;

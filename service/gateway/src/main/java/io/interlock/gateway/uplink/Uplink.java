@@ -39,6 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class Uplink implements LeaderChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
     private static final int MAX_BATCH_ITEMS = 4096;
+
+    /** A new leader gets a report of every station at once, and answers requests only between two batches. */
+    private static final int MAX_BATCH_REPORTS = 512;
+
     private static final String REPORT_LOG_KEY = "report log";
 
     /** Watermarks alone wait this long for a batch, because every batch costs the replicas a log entry. */
@@ -345,9 +349,10 @@ public final class Uplink implements LeaderChannel {
         }
         boolean hasMore = true;
         while (hasMore && !window.isFull()) {
-            List<StationReport> reports = streams.drainReports(cluster, target.clock, MAX_BATCH_ITEMS);
+            List<StationReport> reports =
+                    streams.drainReports(cluster, target.clock, MAX_BATCH_ITEMS, MAX_BATCH_REPORTS);
             List<LinkState> links = streams.drainChangedLinks();
-            hasMore = BatchWindow.countItems(reports) >= MAX_BATCH_ITEMS;
+            hasMore = reports.size() >= MAX_BATCH_REPORTS || BatchWindow.countItems(reports) >= MAX_BATCH_ITEMS;
             boolean hasBarrier = !hasMore && barriers.hasUnassignedBarrier();
             if (hasBarrier) {
                 barriers.assignBatch(window.getNextBatchId());
