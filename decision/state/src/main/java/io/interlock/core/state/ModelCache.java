@@ -72,6 +72,11 @@ public final class ModelCache {
         return compiled;
     }
 
+    /** Removes the model with {@code hash}. States that use it keep it. */
+    public synchronized void removeModel(String hash) {
+        modelsByHash.remove(hash);
+    }
+
     /** Frees the prepared activations of all models except the {@code proposed} ones. */
     public void retainPreparations(List<EncodedModel> proposed) {
         preparationsByHash

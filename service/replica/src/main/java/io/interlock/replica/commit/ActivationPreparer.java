@@ -24,6 +24,7 @@ final class ActivationPreparer {
     private final Executor executor;
     private final AtomicBoolean isRunning = new AtomicBoolean();
     private long lastLogTimeMs;
+    private String activeModelHash = "";
 
     ActivationPreparer(ModelCache models, Executor executor) {
         this.models = models;
@@ -32,6 +33,11 @@ final class ActivationPreparer {
 
     /** Takes each committed entry, and the {@code state} after it. */
     void handleEntry(AppliedEntry applied, InterlockState state) {
+        if (state.isBootstrapped() && !state.getEncodedModel().hash().equals(activeModelHash)) {
+            // With two large models in the heap, the collector marks continuously. See journal/reserve-capacity.md.
+            models.removeModel(activeModelHash);
+            activeModelHash = state.getEncodedModel().hash();
+        }
         if (applied.effects().proposedModel() == null && Math.abs(state.getLogTimeMs() - lastLogTimeMs) < INTERVAL_MS) {
             return;
         }

@@ -32,7 +32,8 @@ final class CatalogProvider {
             new ModelMemo<>(model -> new ConcurrentHashMap<>());
 
     private final Source source;
-    private final @Nullable Source previous;
+    private volatile @Nullable Source previous;
+    private boolean isPreviousExpiring;
     private byte[] completeFrame = {};
     private byte[] changesFrame = {};
 
@@ -101,11 +102,20 @@ final class CatalogProvider {
                 && (settings == null || settings.liveVoltagePercent() == source.liveVoltagePercent());
     }
 
+    /** The second call frees the previous model. A gateway that still has its catalog then gets the complete one. */
+    void expirePreviousCatalog() {
+        if (isPreviousExpiring) {
+            previous = null;
+        }
+        isPreviousExpiring = true;
+    }
+
     /** Returns the frame for a gateway that has the catalog {@code knownCatalogId}, or none if that is null. */
     synchronized byte[] encodeCatalog(@Nullable String knownCatalogId) {
-        if (previous != null && previous.getCatalogId().equals(knownCatalogId)) {
+        Source base = previous;
+        if (base != null && base.getCatalogId().equals(knownCatalogId)) {
             if (changesFrame.length == 0) {
-                changesFrame = BinaryCodec.encode(createChanges(previous));
+                changesFrame = BinaryCodec.encode(createChanges(base));
             }
             return changesFrame;
         }

@@ -47,6 +47,7 @@ public final class GatewayEndpoint {
     private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long RESEND_INTERVAL_NS = SECONDS.toNanos(3);
     private static final long ALARM_CHECK_INTERVAL_NS = SECONDS.toNanos(3);
+    private static final long CATALOG_EXPIRY_INTERVAL_NS = SECONDS.toNanos(3);
     private static final long PROBLEM_LOG_INTERVAL_NS = SECONDS.toNanos(10);
 
     /** Silence is counted in heartbeats and not in time, so that a pause of this process disconnects nobody. */
@@ -113,6 +114,7 @@ public final class GatewayEndpoint {
                                 () -> new GatewayConnection(this, gatewayLoop, loop)),
                 loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions),
                 loop.schedulePeriodically(ALARM_CHECK_INTERVAL_NS, this::withdrawOrphanAlarms),
+                loop.schedulePeriodically(CATALOG_EXPIRY_INTERVAL_NS, this::expirePreviousCatalog),
                 loop.schedulePeriodically(RESEND_INTERVAL_NS, () -> resendCommands(sessionByGateway.values())));
     }
 
@@ -338,6 +340,12 @@ public final class GatewayEndpoint {
             }
             case GatewayToReplica.ProxyRequest request -> leader.proxyRequests().submitRequest(session, request);
             case GatewayToReplica.ProxyRelease release -> leader.proxyRequests().releaseRequest(release.requestId());
+        }
+    }
+
+    private void expirePreviousCatalog() {
+        if (cachedCatalog != null) {
+            getCurrentCatalog().expirePreviousCatalog();
         }
     }
 

@@ -6,14 +6,17 @@ import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.decider.Decider;
 import io.interlock.core.decider.check.ArchiveLookup;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.StateWriter;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -42,6 +45,22 @@ class ActivationPreparerTest {
         submitRequest(new Request.RejectChange(null, change.id()));
         advanceTo(4_400);
         assertThat(runTasks()).isZero();
+    }
+
+    @Test
+    void removesTheReplacedModelFromTheCache() {
+        EncodedModel replaced = state.getEncodedModel();
+        GridModel replacedGrid = state.getModel();
+        proposeModelWithoutTheBreaker();
+        EncodedModel next = state.getProposedModels().getFirst();
+        assertThat(state.models.prepareModel(replaced)).isSameAs(replacedGrid);
+
+        InterlockState updated = new InterlockState(state.models);
+        new Decider(new StateWriter(updated), 0, ArchiveLookup.EMPTY, applied -> preparer.handleEntry(applied, updated))
+                .decideBootstrap(new EntryContent.Bootstrap(1, next, RuleModes.DEFAULTS, List.of()));
+
+        assertThat(state.models.prepareModel(next)).isSameAs(updated.getModel());
+        assertThat(state.models.prepareModel(replaced)).isNotSameAs(replacedGrid);
     }
 
     /** A replica must start on such a snapshot too. */

@@ -44,6 +44,15 @@ class CatalogProviderTest {
     }
 
     @Test
+    void keepsThePreviousCatalogForOneWholeInterval() {
+        second.expirePreviousCatalog();
+        assertThat(decodeCatalog(first.getCatalogId())).isInstanceOf(CatalogChanges.class);
+
+        second.expirePreviousCatalog();
+        assertThat(decodeCatalog(first.getCatalogId())).isEqualTo(decodeCatalog(null));
+    }
+
+    @Test
     void sendsEveryStationToAnyOtherGateway() {
         Catalog catalog = (Catalog) decodeCatalog("older");
 
