@@ -50,3 +50,25 @@ already occupy for a third or more. A replay of 6,300 of that run's decisions on
 **A handover to a replica that was still catching up.** In the last run, while the host withheld most of the cores, the leader handed over to a replica that had restarted 25 s before. Its state thread then applied
 its backlog for 17 s, and the watchdog stopped the process. A follower now gets no handover while over 1 MiB of committed entries wait for its state thread (`SlowLeaderTest.handsOverToNoFollowerThatHasMuchToApply`).
 Up to 8 MiB more can wait behind that thread, and such a replica can still win an election.
+
+## On a nearly idle machine
+
+4df17610, replicas first, on 32 cores of that Xeon: 461 of 10,744 commands and 1,321 of 10,647 empty entries failed with 429, and no dispatch did. Everything else passed for the first time: no accident, mismatch or logged error,
+three audits with equal hashes, and both restores. Two further runs, beside builds, were sampled every 2 s:
+
+| Leader | Requests shed a second | State thread running; in decisions, % |
+| --- | --- | --- |
+| 4.0.0 | up to 308, in short periods | 50 to 70; 11 to 37 |
+| 5.0.0 at level 4 | up to 412 in its first 4 s, then up to 120 | 71 to 96; 20 to 35 |
+| 5.0.0 at level 5 | 0 | 58 to 75; 1 to 2 |
+
+So on this processor the check cannot pass: the leaders of 4.0.0 fail it too. But the new leader at level 4 was worse than they were, because it had less time to spare.
+Applying telemetry was 92% of its state thread at level 5, of which looking up trip alarms took 11%, awaited commands 10%, tripped breakers' ids 5%, attributions 5% and orders 5%. 613614c1 removes most of those lookups.
+
+| `scripts/hard-traffic standard routine --scenario POSITION_CHANGES`, alternately on an EPYC | Before | After |
+| --- | --- | --- |
+| State thread computing, % | 29 (it led for half of the time); 39; 54 | 34; 28; 45 |
+| p50; maximum, ms | 15, 192; 9.0, 51; 113, 371 | 8.6, 110; 7.4, 50; 58, 248 |
+| Seconds for which the cores waited for the host | 17; 0; 364 | 1; 0; 480 |
+
+The two comparable pairs gain 17 and 28%, which is within the spread of these runs. `MovementFloodBenchmark` on a busy machine showed no difference.
