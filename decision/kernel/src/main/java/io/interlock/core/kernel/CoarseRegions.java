@@ -172,6 +172,6 @@ final class CoarseRegions {
     }
 
     private Graph selectGraph(Frame frame) {
-        return traversal.getGraphs().selectGraph(worlds.getFacts(), frame, Level.COARSE);
+        return traversal.getGraphs().selectGraph(worlds.getFacts(), frame, Level.AREA);
     }
 }

@@ -21,25 +21,31 @@ public final class Contraction {
         /** A whole component. */
         GRID,
         /** As {@link #GRID}, but all components within a mostly unknown station, except those with a branch to another. */
-        COARSE
+        COARSE,
+        /** As {@link #COARSE}, but all neighboring stations of that kind, with the branches between them. */
+        AREA
     }
 
     private final NetworkState state;
     private final GridModel model;
     private final StationComponents stations;
     private final GridComponents components;
+    private final SilentAreas areas;
     private final IntArrayList outdatedStations = new IntArrayList();
     private final boolean[] isOutdatedByStation;
     private long changeCount = Integer.MIN_VALUE;
     private int pinnedPoint = IdIndex.ABSENT;
     private boolean isJoined;
     private long generation;
+    private long appliedGeneration;
+    private boolean areAreasJoined;
 
     public Contraction(NetworkState state) {
         this.state = state;
         model = state.getModel();
         stations = new StationComponents(state);
         components = new GridComponents(model, stations);
+        areas = new SilentAreas(state, stations, components);
         isOutdatedByStation = new boolean[model.getStations().size()];
     }
 
@@ -59,6 +65,8 @@ public final class Contraction {
             components.joinStations();
             isJoined = true;
         }
+        areAreasJoined &= appliedGeneration == generation;
+        appliedGeneration = generation;
     }
 
     /** Contracts at most {@code maxCount} changed stations, and only while more than {@code backlogSize} await that. */
@@ -95,25 +103,34 @@ public final class Contraction {
 
     /** Returns the node that names the vertex of {@code node}. */
     public int findVertex(Level level, int node) {
+        int area = findArea(level, node);
+        if (area != IdIndex.ABSENT) {
+            return stations.coarseVertexByStation[area];
+        }
         int label = stations.getLabel(node);
         if (label < 0) {
             return stations.nodeByPort[level == Level.STATION ? ~label : components.getRoot(~label)];
         }
-        return level == Level.COARSE && isCoarse(node) ? stations.getCoarseVertex(node) : label;
+        return level == Level.COARSE && isCoarse(level, node) ? stations.getCoarseVertex(node) : label;
     }
 
-    /** Returns whether the vertex of {@code node} at {@link Level#COARSE} may have several components. */
-    public boolean isCoarse(int node) {
-        return stations.getLabel(node) >= 0 && stations.getCoarseVertex(node) != IdIndex.ABSENT;
+    /** Returns whether the vertex of {@code node} may have several components. */
+    public boolean isCoarse(Level level, int node) {
+        return level == Level.COARSE
+                ? stations.getLabel(node) >= 0 && stations.getCoarseVertex(node) != IdIndex.ABSENT
+                : findArea(level, node) != IdIndex.ABSENT;
     }
 
     /** Unless {@code needsOpenBreakers}, the record may omit them. */
     public void selectRecord(Level level, int vertex, boolean needsOpenBreakers, VertexRecord cursor) {
         int label = stations.getLabel(vertex);
-        if (label < 0 && level != Level.STATION) {
+        int area = findArea(level, vertex);
+        if (area != IdIndex.ABSENT) {
+            areas.selectRecord(area, cursor);
+        } else if (label < 0 && level != Level.STATION) {
             components.selectRecord(~label, needsOpenBreakers, cursor);
-        } else if (level == Level.COARSE && isCoarse(vertex)) {
-            stations.selectCoarseRecord(vertex, cursor);
+        } else if (isCoarse(level, vertex)) {
+            stations.selectCoarseRecord(model.getNodeStation(vertex), cursor);
         } else {
             stations.selectRecord(vertex, cursor);
         }
@@ -122,11 +139,20 @@ public final class Contraction {
     /** Returns the plain features in the low half and those of the points in the high half, without joining any records. */
     public long getFeatures(Level level, int vertex, VertexRecord cursor) {
         int label = stations.getLabel(vertex);
-        if (label < 0 && level != Level.STATION) {
+        if (label < 0 && level != Level.STATION && !isCoarse(level, vertex)) {
             return components.getPlainFeatures(~label) | (long) components.getPointFeatures(~label) << Integer.SIZE;
         }
         selectRecord(level, vertex, false, cursor);
         return cursor.getPlainFeatures() | (long) cursor.getPointFeatures() << Integer.SIZE;
+    }
+
+    /** Only a search at {@link Level#AREA} pays for joining the areas. */
+    private int findArea(Level level, int node) {
+        if (level == Level.AREA && !areAreasJoined) {
+            areas.joinStations();
+            areAreasJoined = true;
+        }
+        return level == Level.AREA ? areas.findArea(node) : IdIndex.ABSENT;
     }
 
     private void invalidateKey(int key) {

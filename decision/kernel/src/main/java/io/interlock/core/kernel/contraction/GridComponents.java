@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -55,7 +54,7 @@ final class GridComponents {
             int node = stations.nodeByPort[port];
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                 if (StationContractor.isBranch(model, model.getNodeStation(node), edge)) {
-                    joinPorts(port, portByNode.get(adjacency.getTarget(edge)));
+                    UnionFind.joinSets(roots, port, portByNode.get(adjacency.getTarget(edge)));
                 }
             }
         }
@@ -71,7 +70,7 @@ final class GridComponents {
         records.clear();
         for (int port = 0; port < roots.length; port++) {
             if (stations.leaderByPort[port] != port) {
-                joinPorts(port, stations.leaderByPort[port]);
+                UnionFind.joinSets(roots, port, stations.leaderByPort[port]);
             }
         }
         for (int port = 0; port < roots.length; port++) {
@@ -130,24 +129,6 @@ final class GridComponents {
         }
         builder.plainFeatures = plainFeaturesByRoot[root];
         builder.pointFeatures = pointFeaturesByRoot[root];
-        IntArrayList words =
-                new IntArrayList(builder.exits.size() + builder.points.size() + VertexRecord.HEADER_LENGTH);
-        builder.appendRecord(words);
-        return words.elements();
-    }
-
-    private void joinPorts(int port, int otherPort) {
-        int root = findRoot(port);
-        int otherRoot = findRoot(otherPort);
-        roots[Math.max(root, otherRoot)] = Math.min(root, otherRoot);
-    }
-
-    private int findRoot(int start) {
-        int port = start;
-        while (roots[port] != port) {
-            roots[port] = roots[roots[port]];
-            port = roots[port];
-        }
-        return port;
+        return builder.removeRecord();
     }
 }

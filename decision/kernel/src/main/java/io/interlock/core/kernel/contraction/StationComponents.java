@@ -12,7 +12,11 @@ import io.interlock.core.model.IdIndex;
  */
 final class StationComponents {
     final int[] nodeByPort;
+    final int[] firstPortByStation;
     final int[] leaderByPort;
+
+    /** The node that names the coarse record, or {@link IdIndex#ABSENT}. */
+    final int[] coarseVertexByStation;
 
     /** For each port, the features of the component that it leads, and whether that has an exit or a variable point. */
     final int[] plainFeaturesByPort;
@@ -36,6 +40,8 @@ final class StationComponents {
         summaries = ContractedStationCache.getInstance(state);
         summaryByStation = new ContractedStation[model.getStations().size()];
         nodeByPort = summaries.nodeByPort;
+        firstPortByStation = summaries.firstPortByStation;
+        coarseVertexByStation = new int[summaryByStation.length];
         leaderByPort = new int[nodeByPort.length];
         plainFeaturesByPort = new int[nodeByPort.length];
         pointFeaturesByPort = new int[nodeByPort.length];
@@ -52,15 +58,15 @@ final class StationComponents {
 
     /** Returns the node that names the coarse record of the station of {@code node}, or {@link IdIndex#ABSENT}. */
     int getCoarseVertex(int node) {
-        return summaryByStation[model.getNodeStation(node)].coarseVertex();
+        return coarseVertexByStation[model.getNodeStation(node)];
     }
 
     void selectRecord(int firstNode, VertexRecord cursor) {
         cursor.setPosition(summaryByStation[model.getNodeStation(firstNode)].words(), offsetByNode[firstNode]);
     }
 
-    void selectCoarseRecord(int node, VertexRecord cursor) {
-        ContractedStation summary = summaryByStation[model.getNodeStation(node)];
+    void selectCoarseRecord(int station, VertexRecord cursor) {
+        ContractedStation summary = summaryByStation[station];
         cursor.setPosition(summary.words(), summary.coarseOffset());
     }
 
@@ -72,11 +78,10 @@ final class StationComponents {
             return false;
         }
         summaryByStation[station] = summary;
+        coarseVertexByStation[station] = summary.coarseVertex();
         System.arraycopy(summary.labels(), 0, labelByNode, model.getFirstNode(station), summary.labels().length);
         System.arraycopy(summary.offsets(), 0, offsetByNode, model.getFirstNode(station), summary.labels().length);
-        for (int port = summaries.firstPortByStation[station];
-                port < summaries.firstPortByStation[station + 1];
-                port++) {
+        for (int port = firstPortByStation[station]; port < firstPortByStation[station + 1]; port++) {
             leaderByPort[port] = ~labelByNode[nodeByPort[port]];
             boolean isLeader = leaderByPort[port] == port;
             record.setPosition(summary.words(), offsetByNode[nodeByPort[leaderByPort[port]]]);

@@ -49,6 +49,13 @@ public final class VertexRecord {
             return offset;
         }
 
+        /** Returns the record in an array of its own, at offset 0, and empties this builder. */
+        int[] removeRecord() {
+            IntArrayList words = new IntArrayList(exits.size() + points.size() + HEADER_LENGTH);
+            appendRecord(words);
+            return words.elements();
+        }
+
         private static void moveWords(IntArrayList input, IntArrayList output) {
             for (int index = 0; index < input.size(); index++) {
                 output.add(input.getInt(index));

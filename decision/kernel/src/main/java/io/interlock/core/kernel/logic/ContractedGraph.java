@@ -50,7 +50,7 @@ final class ContractedGraph implements Graph {
 
     @Override
     public boolean isExact(int vertex) {
-        return level != Level.COARSE || !contraction.isCoarse(vertex);
+        return !contraction.isCoarse(level, vertex);
     }
 
     @Override

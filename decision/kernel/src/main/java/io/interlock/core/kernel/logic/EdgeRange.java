@@ -32,6 +32,14 @@ public final class EdgeRange {
         return endIndex;
     }
 
+    boolean hasEdge(int edge) {
+        int index = usesRecord ? firstIndex : Math.max(firstIndex, edge);
+        while (index < endIndex && getEdge(index) != edge) {
+            index++;
+        }
+        return index < endIndex;
+    }
+
     public int getEdge(int index) {
         return usesRecord ? record.getElement(index) : index;
     }

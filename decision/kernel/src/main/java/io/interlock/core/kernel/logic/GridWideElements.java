@@ -8,6 +8,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -29,6 +30,10 @@ final class GridWideElements {
     private final Facts widest;
     private final long changeCount;
     private @Nullable IntList travelingDisconnectors;
+
+    /** The results for the traveling disconnectors of the latest list, which may be that of an earlier state. */
+    private Int2ObjectMap<Idleness> idlenessByDisconnector = Int2ObjectMaps.emptyMap();
+
     private @Nullable IntList recentClosings;
 
     /** The coarse vertices that each recent closing may reach without a grid-forming source, in {@link #islandGeneration}. */
@@ -41,9 +46,13 @@ final class GridWideElements {
     /** On all facts that agree with {@code support}, {@code points} has those at each node that a grid-following source reaches unobserved. */
     private record UnobservedPoints(IntList points, Support support) {}
 
-    /** {@code previous} must be of the same model. Few changes concern the bay of a grid-following source, so its search is kept. */
+    /** {@code support} has the exact status of each key that the searches for {@code isIdle} read, so they would take the same course again. */
+    private record Idleness(boolean isIdle, Support support) {}
+
+    /** {@code previous} must be of the same model. Few changes concern the bay of a grid-following source or a disconnector, so their searches are kept. */
     GridWideElements(NetworkState state, int commandedDevice, @Nullable GridWideElements previous) {
         unobserved = previous == null ? unobserved : previous.unobserved;
+        idlenessByDisconnector = previous == null ? idlenessByDisconnector : previous.idlenessByDisconnector;
         widest = new Facts(state).withStatus(commandedDevice, Status.UNKNOWN).withTripsAfter(Long.MIN_VALUE);
         changeCount = state.getChangeCount();
     }
@@ -53,10 +62,12 @@ final class GridWideElements {
         if (travelingDisconnectors == null) {
             WorldSet worlds = new WorldSet(widest);
             IntList devices = IntArrayList.toList(widest.streamTravelingDevices());
-            devices.removeIf(
-                    device -> !worlds.givesFeature(Frame.CONDUCTING, device, Feature.TRAVELING_DISCONNECTOR, Truth.TRUE)
+            Int2ObjectMap<Idleness> results = new Int2ObjectOpenHashMap<>(devices.size());
+            devices.removeIf(device ->
+                    !worlds.givesFeature(Frame.CONDUCTING, device, Feature.TRAVELING_DISCONNECTOR, Truth.TRUE)
                             || !Domain.mayCarryCurrent(widest, Frame.CONDUCTING, device)
-                            || isIdle(device, worlds, traversal));
+                            || results.computeIfAbsent(device, unused -> findIdleness(device, traversal)).isIdle);
+            idlenessByDisconnector = results;
             travelingDisconnectors = devices;
         }
         return travelingDisconnectors;
@@ -67,7 +78,7 @@ final class GridWideElements {
         if (recentClosings == null) {
             recentClosings = findRecentClosings(traversal);
         }
-        Graph graph = traversal.getGraphs().selectGraph(widest, Frame.CONDUCTING, Level.COARSE);
+        Graph graph = traversal.getGraphs().selectGraph(widest, Frame.CONDUCTING, Level.AREA);
         long generation = traversal.getGraphs().getContraction(widest.state()).getGeneration();
         if (generation != islandGeneration) {
             islandsByClosing.clear();
@@ -137,6 +148,18 @@ final class GridWideElements {
         return widest.state().equals(facts.state())
                 && changeCount == facts.state().getChangeCount()
                 && widest.replacedKey() == facts.replacedKey();
+    }
+
+    private Idleness findIdleness(int device, Traversal traversal) {
+        Idleness previous = idlenessByDisconnector.get(device);
+        if (previous != null && previous.support.agreesWith(widest)) {
+            return previous;
+        }
+        Support.Recorder reads = new Support.Recorder();
+        boolean isIdle = isIdle(device, new WorldSet(widest.withRecorder(reads)), traversal);
+        Support.Recorder exactReads = new Support.Recorder();
+        new IntOpenHashSet(reads.getKeys()).forEach(widest.withRecorder(exactReads)::getStatus);
+        return new Idleness(isIdle, new Support(exactReads));
     }
 
     private static boolean isIdle(int device, WorldSet worlds, Traversal traversal) {

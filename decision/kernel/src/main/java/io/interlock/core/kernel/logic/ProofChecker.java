@@ -3,6 +3,7 @@ package io.interlock.core.kernel.logic;
 import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNullElse;
 
+import io.interlock.core.kernel.contraction.Contraction.Level;
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
@@ -56,9 +57,11 @@ public final class ProofChecker {
         while (steps.hasNext() && depth <= MAX_DEPTH) {
             switch (steps.next()) {
                 case Step.Path(Atom atom, IntList edges)
-                when checkPath(worlds, atom, edges) -> falseLiterals.add(new Literal(atom, false));
-                case Step.Component(Atom atom)
-                when checkComponent(worlds, atom, traversal, getRemainingSteps()) ->
+                when checkPath(SingleNodeGraph.of(worlds.getFacts()), worlds, atom, edges) ->
+                    falseLiterals.add(new Literal(atom, false));
+                case Step.Component(Atom atom, IntList edges)
+                when checkContractedPath(worlds, atom, edges)
+                        || checkComponent(worlds, atom, traversal, getRemainingSteps()) ->
                     falseLiterals.add(new Literal(atom, false));
                 case Step.Cut cut
                 when checkCut(worlds, List.of(), cut, traversal, getRemainingSteps()) ->
@@ -117,19 +120,26 @@ public final class ProofChecker {
         return endStep - traversal.getMeter().getStepCount();
     }
 
-    private boolean checkPath(WorldSet worlds, Atom atom, IntList edges) {
+    private boolean checkContractedPath(WorldSet worlds, Atom atom, IntList edges) {
+        Graph graph =
+                edges.isEmpty() ? null : traversal.getGraphs().selectGraph(worlds.getFacts(), atom.frame(), Level.GRID);
+        return graph != null && checkPath(graph, Traversal.selectWorlds(graph, worlds), atom, edges);
+    }
+
+    /** All vertices of {@code graph} must be exact. */
+    private boolean checkPath(Graph graph, WorldSet worlds, Atom atom, IntList edges) {
         traversal.getMeter().addSteps(edges.size());
         Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
-        int node = atom.start();
+        EdgeRange exits = new EdgeRange();
+        int vertex = graph.findVertex(atom.start());
         for (int edge : edges.toIntArray()) {
-            if (edge < adjacency.getFirstEdge(node)
-                    || edge >= adjacency.getFirstEdge(node + 1)
-                    || worlds.getEdgeValue(atom.frame(), edge) != Truth.TRUE) {
+            graph.selectExits(vertex, exits);
+            if (!exits.hasEdge(edge) || worlds.getEdgeValue(atom.frame(), edge) != Truth.TRUE) {
                 return false;
             }
-            node = adjacency.getTarget(edge);
+            vertex = graph.findVertex(adjacency.getTarget(edge));
         }
-        return worlds.isTarget(atom, node, Truth.TRUE);
+        return graph.isTarget(worlds, atom, vertex, Truth.TRUE);
     }
 
     /** Returns true only if {@code atom} is true in all {@code worlds}. */

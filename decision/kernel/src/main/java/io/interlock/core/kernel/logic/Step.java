@@ -8,8 +8,11 @@ public sealed interface Step {
     /** {@code atom} is true, because all {@code edges} from its start certainly conduct. */
     record Path(Atom atom, IntList edges) implements Step {}
 
-    /** {@code atom} is true, because the certain component of its start has a target. This replaces a long {@link Path}. */
-    record Component(Atom atom) implements Step {}
+    /**
+     * {@code atom} is true, because the certain component of its start has a target. This replaces a long {@link Path}. If {@code edges}
+     * are such a path from vertex to vertex of the contracted graph, they spare the search. They are not logged.
+     */
+    record Component(Atom atom, IntList edges) implements Step {}
 
     /** {@code atom} is false, because the possible region around its start, or around its targets, lacks the other. */
     record Cut(Atom atom, boolean isFromTarget) implements Step {}

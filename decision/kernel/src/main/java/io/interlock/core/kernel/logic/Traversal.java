@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,13 @@ public final class Traversal {
 
     private static final int EXITS_PER_STEP = 8;
 
-    /** The exact contraction gets this many times the steps of single nodes before the coarse one is tried. */
-    private static final int EXACT_STEP_FACTOR = 4;
+    /** The searches of {@link #acceptsRegion} on the contraction. A coarser level is faster in a silent area, but may reject a valid region. */
+    private static final List<Attempt> ATTEMPTS = List.of(
+            new Attempt(Level.GRID, 0.25),
+            new Attempt(Level.AREA, Integer.MAX_VALUE),
+            new Attempt(Level.GRID, 4),
+            new Attempt(Level.COARSE, Integer.MAX_VALUE),
+            new Attempt(Level.GRID, Integer.MAX_VALUE));
 
     private final GraphSelector graphs;
     private final EdgeRange exits = new EdgeRange();
@@ -51,6 +57,9 @@ public final class Traversal {
     private final IntArrayList seeds = new IntArrayList();
     private int firstNumber = 1;
     private int size;
+
+    /** A search at {@code level} that gets {@code limitFactor} times the steps of one of single nodes. */
+    private record Attempt(Level level, double limitFactor) {}
 
     /** Receives the vertices of a region, and returns whether to continue. */
     @FunctionalInterface
@@ -121,26 +130,17 @@ public final class Traversal {
             }
         }
         long endStep = firstStep + Math.min(stepLimit, Integer.MAX_VALUE);
-        long limit = Math.min(endStep - meter.getStepCount(), (long) EXACT_STEP_FACTOR * graphs.getNodeStepLimit());
-        long exactEndStep = meter.getStepCount() + limit;
-        return visitLevel(Level.GRID, worlds, frame, starts, barrier, limit, visitor)
-                || (meter.getStepCount() > exactEndStep
-                        && (visitLevel(
-                                        Level.COARSE,
-                                        worlds,
-                                        frame,
-                                        starts,
-                                        barrier,
-                                        endStep - meter.getStepCount(),
-                                        visitor)
-                                || visitLevel(
-                                        Level.GRID,
-                                        worlds,
-                                        frame,
-                                        starts,
-                                        barrier,
-                                        endStep - meter.getStepCount(),
-                                        visitor)));
+        for (Attempt attempt : ATTEMPTS) {
+            long limit =
+                    Math.min(endStep - meter.getStepCount(), (long) (attempt.limitFactor * graphs.getNodeStepLimit()));
+            long attemptEndStep = meter.getStepCount() + limit;
+            if (visitLevel(attempt.level, worlds, frame, starts, barrier, limit, visitor)) {
+                return true;
+            } else if (attempt.level == Level.GRID && meter.getStepCount() <= attemptEndStep) {
+                break;
+            }
+        }
+        return false;
     }
 
     /** As {@link #visitRegion}, for the graph at {@code level}. */

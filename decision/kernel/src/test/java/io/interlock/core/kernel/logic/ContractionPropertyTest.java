@@ -96,7 +96,7 @@ class ContractionPropertyTest {
                     .filter(node -> vertices.contains(graph.findVertex(node)))
                     .toArray();
             int[] expected = query.listRegion(start, barrier).toIntArray();
-            if (level == Level.COARSE) {
+            if (level == Level.COARSE || level == Level.AREA) {
                 assertThat(IntSet.of(actual)).containsAll(IntSet.of(expected));
                 return vertices.intStream().anyMatch(vertex -> !graph.isExact(vertex));
             }
@@ -147,6 +147,40 @@ class ContractionPropertyTest {
                             query.worlds, List.of(), new Step.Cut(atom, false), query.traversal, Long.MAX_VALUE))
                     .isEqualTo(!isPossible);
             return query.traversal.getGraphs().isCurrent(query.worlds.getFacts());
+        });
+    }
+
+    /** The walk follows exits whether they conduct or not, and sometimes jumps. Without steps for a search, only its edges can prove the atom. */
+    @Test
+    void acceptsAPathBetweenVerticesOnlyIfItsEndsAreCertainlyConnected() {
+        assertForEachQuery(query -> {
+            Graph graph = query.selectGraph(Level.GRID);
+            int start = query.network.drawNode();
+            int end = start;
+            IntList edges = new IntArrayList();
+            EdgeRange exits = new EdgeRange();
+            for (int count = query.network.drawIndex(2); count >= 0; count--) {
+                graph.selectExits(
+                        graph.findVertex(query.network.drawIndex(8) == 0 ? query.network.drawNode() : end), exits);
+                int exitCount = exits.getEndIndex() - exits.getFirstIndex();
+                if (exitCount > 0) {
+                    edges.add(exits.getEdge(exits.getFirstIndex() + query.network.drawIndex(exitCount)));
+                    end = query.network.model.getAdjacency().getTarget(edges.getInt(edges.size() - 1));
+                }
+            }
+            Atom atom = query.network.drawIndex(4) == 0
+                    ? query.network.drawAtom(query.frame).withStart(query.frame, start)
+                    : new Atom(query.frame, start, Feature.NONE, end, null);
+
+            boolean isAccepted = ProofChecker.checkProof(
+                    new Formula.Literal(atom, false),
+                    query.worlds,
+                    List.of(new Step.Component(atom, edges), new Step.Contradiction()),
+                    query.traversal,
+                    0);
+
+            assertThat(!isAccepted || query.hasPath(atom, Truth.TRUE)).isTrue();
+            return isAccepted;
         });
     }
 
@@ -257,6 +291,21 @@ class ContractionPropertyTest {
             Facts facts = query.worlds.getFacts().withCommandedDevice(query.network.drawDevice());
             Domain domain =
                     new Domain(Frame.CONDUCTING, query.network.drawNode(), Feature.RECENT_CLOSING, Feature.SOURCE);
+            IntList expected = domain.listGridWideElements(facts, new Traversal(facts.getModel(), new CountingMeter()));
+
+            assertThat(domain.listGridWideElements(facts, query.traversal).toIntArray())
+                    .containsExactly(expected.toIntArray());
+            return !expected.isEmpty();
+        });
+    }
+
+    /** As for the recent closings. The searches that omit a disconnector are kept from earlier states. */
+    @Test
+    void listsTheSameTravelingDisconnectorsAsANewTraversal() {
+        assertForEachQuery(query -> {
+            Facts facts = query.worlds.getFacts().withCommandedDevice(query.network.drawDevice());
+            Domain domain = new Domain(Frame.CONDUCTING, 0, Feature.TRAVELING_DISCONNECTOR, Feature.NONE);
+
             IntList expected = domain.listGridWideElements(facts, new Traversal(facts.getModel(), new CountingMeter()));
 
             assertThat(domain.listGridWideElements(facts, query.traversal).toIntArray())

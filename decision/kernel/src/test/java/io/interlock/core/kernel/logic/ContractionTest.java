@@ -17,6 +17,8 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,34 @@ class ContractionTest {
     void checksACutInFewerStepsThanItHasStations() {
         assertThat(acceptsCut(new Facts(state), reachesEarth)).isTrue();
         assertThat(meter.getStepCount()).isLessThan(STATION_COUNT);
+    }
+
+    /** Each silent station has a bus of its own between its two lines. */
+    @Test
+    void visitsNeighboringSilentStationsAsOneVertex() {
+        TestNetworkBuilder builder = new TestNetworkBuilder();
+        for (int index = 0; index < STATION_COUNT; index++) {
+            builder.selectStation("S" + index)
+                    .addBreaker("A" + index, "a" + index, "bus" + index, Position.CLOSED)
+                    .addBreaker("B" + index, "bus" + index, "b" + index, Position.CLOSED);
+            if (index > 0) {
+                builder.addLine("L" + index, "b" + (index - 1), "a" + index);
+            }
+        }
+        GridModel chain = builder.buildModel();
+        IntList vertices = new IntArrayList();
+
+        new Traversal(chain, meter)
+                .visitLevel(
+                        Level.AREA,
+                        new WorldSet(new Facts(new NetworkState(chain))),
+                        Frame.CONDUCTING,
+                        IntList.of(chain.getNodes().requireIndex("bus0")),
+                        Barrier.NONE,
+                        Long.MAX_VALUE,
+                        (graph, worlds, vertex) -> vertices.add(vertex));
+
+        assertThat(vertices.size()).isOne();
     }
 
     @Test

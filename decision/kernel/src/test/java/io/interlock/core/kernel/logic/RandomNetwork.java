@@ -142,6 +142,10 @@ final class RandomNetwork {
                 random.nextInt(4) == 0 ? List.of(drawAtom(frame)) : List.of());
     }
 
+    int drawIndex(int count) {
+        return random.nextInt(count);
+    }
+
     int drawNode() {
         return random.nextInt(nodeCount);
     }

@@ -336,9 +336,9 @@ final class ConjunctionSolver {
                     iterator.remove();
                 }
             }
-            Step.Path path = findPathToBarrier(cache, pending, visitLimit);
+            PathSearch path = findPathToBarrier(cache, pending, visitLimit);
             if (path != null) {
-                return prependPath(path, addLiteral(path.atom(), true).findBlockedPath(cache, required, maxVisits));
+                return prependPath(path, addLiteral(path.atom, true).findBlockedPath(cache, required, maxVisits));
             }
         }
         return null;
@@ -348,15 +348,16 @@ final class ConjunctionSolver {
      * A cut that enters the meshed grid floods it until it meets a node of its barrier, and so does the kernel. A search from
      * both ends finds that path far sooner, and as a literal it moves the barrier to where the cut enters the grid.
      */
-    private Step.@Nullable Path findPathToBarrier(SearchCache cache, List<CutSearch> cuts, long visitLimit) {
-        if (cache.level != null || visitLimit < MIN_FLOOD_VISITS || literals.size() >= MAX_LITERAL_COUNT) {
+    private @Nullable PathSearch findPathToBarrier(SearchCache cache, List<CutSearch> cuts, long visitLimit) {
+        if (visitLimit < MIN_FLOOD_VISITS || literals.size() >= MAX_LITERAL_COUNT) {
             return null;
         }
         for (CutSearch cut : cuts.reversed()) {
             for (Atom atom : cut.region.listBlockingConnections(visitLimit / 2)) {
-                PathFinder.Result result = budget.findPath(cache, atom, Truth.TRUE, PATH_VISITS_FACTOR * visitLimit);
-                if (result.isFound() && !literals.contains(new Literal(atom, true))) {
-                    return new Step.Path(atom, result.edges());
+                PathSearch search = cache.startSearch(atom, Truth.TRUE);
+                if (budget.advanceSearch(search, PATH_VISITS_FACTOR * visitLimit) == PathFinder.Outcome.FOUND
+                        && !literals.contains(new Literal(atom, true))) {
+                    return search;
                 }
             }
         }
@@ -364,14 +365,15 @@ final class ConjunctionSolver {
     }
 
     /** Replaces the literal of the certain {@code path} in the core of {@code refuted} by its proof. */
-    private static @Nullable Refuted prependPath(Step.Path path, @Nullable Refuted refuted) {
-        Literal literal = new Literal(path.atom(), true);
+    private static @Nullable Refuted prependPath(PathSearch path, @Nullable Refuted refuted) {
+        Literal literal = new Literal(path.atom, true);
         if (refuted == null || !refuted.core().contains(literal)) {
             return refuted;
         }
         Set<Literal> core = new HashSet<>(refuted.core());
         core.remove(literal);
-        List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(path.atom()), path, new Step.Contradiction()));
+        List<Step> steps = new ArrayList<>(
+                List.of(new Step.AtomSplit(path.atom), path.createPathStep(), new Step.Contradiction()));
         steps.addAll(refuted.steps());
         return new Refuted(core, steps);
     }

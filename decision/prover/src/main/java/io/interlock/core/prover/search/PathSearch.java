@@ -27,8 +27,11 @@ final class PathSearch {
     /** After this many visits, each side of a connection heads for the other. */
     private static final int MIN_DIRECTED_VISITS = 128;
 
+    /** The kernel finds a shorter path in the contracted graph faster than it is traced. */
+    private static final int MIN_TRACED_EDGES = 3;
+
     private final SearchGraph graph;
-    private final Atom atom;
+    final Atom atom;
     private final @Nullable IntPredicate region;
     private final Exploration forward;
     private @Nullable Exploration backward;
@@ -154,7 +157,11 @@ final class PathSearch {
     /** For a search that has found a path, returns the step that proves its atom. */
     Step createPathStep() {
         return graph.isContracted
-                ? new Step.Component(atom)
+                ? new Step.Component(
+                        atom,
+                        getProofSize() < MIN_TRACED_EDGES
+                                ? IntList.of()
+                                : getResult().edges())
                 : new Step.Path(atom, getResult().edges());
     }
 

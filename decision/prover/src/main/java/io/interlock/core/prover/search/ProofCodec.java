@@ -132,7 +132,7 @@ public final class ProofCodec {
                     writeInt(POINT_SPLIT);
                     writeInt(point - origin.device());
                 }
-                case Step.Component(Atom atom) -> writeAtom(COMPONENT, atom);
+                case Step.Component component -> writeAtom(COMPONENT, component.atom());
                 case Step.AtomSplit(Atom atom) -> writeAtom(ATOM_SPLIT, atom);
                 case Step.PermitPositions unused ->
                     throw new IllegalArgumentException("a proof that a rule holds cannot select permit positions");
@@ -204,7 +204,7 @@ public final class ProofCodec {
                 case UNKNOWN_VALUES -> new Step.UnknownValues(new IntOpenHashSet(readList()));
                 case BLOCKED_PATH -> new Step.BlockedPath(new Step.Cut(readAtom(), readInt() != 0));
                 case POINT_SPLIT -> new Step.PointSplit(origin.device() + readInt());
-                case COMPONENT -> new Step.Component(readAtom());
+                case COMPONENT -> new Step.Component(readAtom(), IntList.of());
                 case ATOM_SPLIT -> new Step.AtomSplit(readAtom());
                 default -> throw new IllegalArgumentException("unknown step type " + type);
             };

@@ -151,7 +151,7 @@ public final class ProofSearch implements Prover {
     private List<Step> expandPaths(List<Step> steps, Facts facts) {
         List<Step> expanded = steps;
         for (int index = 0; index < steps.size(); index++) {
-            if (steps.get(index) instanceof Step.Component(Atom atom)) {
+            if (steps.get(index) instanceof Step.Component(Atom atom, IntList unused)) {
                 PathFinder.Result path =
                         workspace.pathFinder().findPath(new WorldSet(facts), atom, Truth.TRUE, Long.MAX_VALUE);
                 expanded = new ArrayList<>(expanded);

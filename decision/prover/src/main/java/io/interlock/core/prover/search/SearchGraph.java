@@ -32,7 +32,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,14 +136,20 @@ final class SearchGraph {
 
     /** Returns true only if {@code start} reaches no target of {@code atom} in any world in which it avoids {@code barrier}. */
     boolean isOutsideCoarseRegion(Atom atom, int start, Barrier barrier) {
-        Traversal.Visitor lacksTarget =
-                (coarse, searched, vertex) -> !coarse.isTarget(searched, atom, vertex, Truth.UNCERTAIN);
-        return coarseCuts.computeIfAbsent(
-                new CoarseCut(atom, start, barrier),
-                unused -> workspace
-                        .traversal()
-                        .visitLevel(
-                                Level.COARSE, worlds, frame, IntList.of(start), barrier, Long.MAX_VALUE, lacksTarget));
+        return coarseCuts.computeIfAbsent(new CoarseCut(atom, start, barrier), this::checkCoarseCut);
+    }
+
+    /** Single stations can only help a cut that has failed in an area. */
+    private boolean checkCoarseCut(CoarseCut cut) {
+        AtomicBoolean hasReachedArea = new AtomicBoolean();
+        Traversal.Visitor lacksTarget = (coarse, searched, vertex) -> {
+            hasReachedArea.compareAndSet(false, !coarse.isExact(vertex));
+            return !coarse.isTarget(searched, cut.atom, vertex, Truth.UNCERTAIN);
+        };
+        Predicate<Level> isValid = level -> workspace
+                .traversal()
+                .visitLevel(level, worlds, frame, IntList.of(cut.start), cut.barrier, Long.MAX_VALUE, lacksTarget);
+        return isValid.test(Level.AREA) || (hasReachedArea.get() && isValid.test(Level.COARSE));
     }
 
     int findVertex(int node) {

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
  * share it.
  */
 public final class CircuitSearch {
+    private static final int LIMIT_FACTOR = 4;
+    private static final int VISITS_PER_CANDIDATE = 2;
+
     private final TopologyState topology;
     private final SwitchGraph graph;
     private final CircuitEnds ends;
@@ -65,10 +68,24 @@ public final class CircuitSearch {
     public IntSet findRestrictedEnds(int device, RestrictedSwitches switches, int maxCount) {
         long firstVisit = getVisitCount();
         int visitLimit = isForDecision ? topology.getKernel().getGraphs().getNodeStepLimit() : Integer.MAX_VALUE;
-        IntSet restricted = new EnergizedEndSearch(graph, ends, device, visitLimit).findEnds(switches, maxCount);
+        IntSet restricted = findEndsInRounds(device, switches, maxCount, visitLimit);
         if (isForDecision) {
             topology.getWorkMeter().addSteps(getVisitCount() - firstVisit);
         }
         return restricted;
+    }
+
+    /** After a storm, testing all tripped switches costs far more than listing a region of a few stations. So both limits grow together. */
+    private IntSet findEndsInRounds(int device, RestrictedSwitches switches, int maxCount, int firstVisitLimit) {
+        for (long visitLimit = firstVisitLimit; ; visitLimit = LIMIT_FACTOR * (visitLimit + 1)) {
+            RestrictedSwitches.Prefix prefix =
+                    new RestrictedSwitches.Prefix(switches, visitLimit / VISITS_PER_CANDIDATE);
+            IntSet restricted = new EnergizedEndSearch(
+                            graph, ends, device, Math.clamp(visitLimit, 0, Integer.MAX_VALUE))
+                    .findEnds(prefix.getSwitches(), maxCount);
+            if (restricted.size() == maxCount || !prefix.isTruncated()) {
+                return restricted;
+            }
+        }
     }
 }

@@ -13,6 +13,31 @@ import java.util.stream.IntStream;
  * @param candidates gives at least the switches that {@code isRestricted}. A search reads them only for a large region.
  */
 public record RestrictedSwitches(IntPredicate isRestricted, Supplier<IntStream> candidates) {
+    /** The first {@code maxCount} candidates of some switches. */
+    static final class Prefix {
+        private final RestrictedSwitches switches;
+        private final long maxCount;
+        private boolean isTruncated;
+
+        Prefix(RestrictedSwitches switches, long maxCount) {
+            this.switches = switches;
+            this.maxCount = maxCount;
+        }
+
+        RestrictedSwitches getSwitches() {
+            return new RestrictedSwitches(switches.isRestricted, () -> {
+                int[] devices = switches.candidates.get().limit(maxCount).toArray();
+                isTruncated = devices.length == maxCount;
+                return IntStream.of(devices);
+            });
+        }
+
+        /** Returns whether a search has asked for the candidates, and may have missed some. */
+        boolean isTruncated() {
+            return isTruncated;
+        }
+    }
+
     /** {@code isRestricted} may hold only for a switch with a withdrawn release. */
     public static RestrictedSwitches amongWithdrawals(OrderContext state, IntPredicate isRestricted) {
         return new RestrictedSwitches(isRestricted, () -> streamWithdrawnSwitches(state));

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,29 @@ class CircuitSearchTest {
         assertThat(countVisits(Grid.DEAD_BEHIND_SOURCE, 20_000, "R2", "R2"))
                 .isEqualTo(countVisits(Grid.DEAD_BEHIND_SOURCE, 2_000, "R2", "R2"))
                 .isLessThan(4_000);
+    }
+
+    /** The dead area has 2,000 nodes, and the candidates are those of a storm elsewhere. */
+    @Test
+    void listsASmallRegionInsteadOfTestingManyCandidates() {
+        TestNetworkBuilder builder =
+                new TestNetworkBuilder().addSource("G", "grid").addBreaker("X", "grid", "n0", Position.OPEN);
+        IntStream.range(0, 2_000)
+                .forEach(index -> builder.addBreaker("B" + index, "n" + index, "n" + (index + 1), Position.CLOSED));
+        IntStream.range(0, 20_000)
+                .forEach(index -> builder.addBreaker("T" + index, "a" + index, "b" + index, Position.OPEN));
+        GridModel model = builder.buildModel();
+        TopologyState topology = new TopologyState(model);
+        IntPredicate isOpen = device -> model.getSwitch(device).normalPosition() == Position.OPEN;
+        IntStream.range(0, model.getSwitchCount())
+                .forEach(device -> topology.setReading(device, isOpen.test(device) ? Reading.OPEN : Reading.CLOSED));
+        RestrictedSwitches switches = new RestrictedSwitches(
+                isOpen, () -> IntStream.range(0, model.getSwitchCount()).filter(isOpen));
+        CircuitSearch search = new CircuitSearch(topology);
+
+        assertThat((Set<Integer>) search.findRestrictedEnds(model.getPoints().requireIndex("X"), switches, 3))
+                .isEmpty();
+        assertThat(search.getVisitCount()).isLessThan(30_000);
     }
 
     /** A plan's search lists every region node by node. */
