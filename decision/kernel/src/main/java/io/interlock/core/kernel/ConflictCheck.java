@@ -60,6 +60,12 @@ final class ConflictCheck {
     /** Within one dead area, that search fails for every permit. It may fail this often at first, and again for each success. */
     private static final int MAX_SEPARATION_DEFICIT = 8;
 
+    /** After this many steps, the regions on the readings of each permit are searched before its proofs. */
+    private static final int LONG_CHECK_STEPS = 10_000;
+
+    /** As {@link #MAX_SEPARATION_DEFICIT}, for those regions. */
+    private static final int MAX_EXCLUSION_DEFICIT = 2;
+
     private final RuleCheck rules;
     private final SwitchMovement movement;
     private final ClaimChecker checker;
@@ -69,9 +75,12 @@ final class ConflictCheck {
     private final RecloseCheck reclose;
     private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
+    private final Map<Facts, ExposedRegions> regionsByView = new HashMap<>(0);
+    private final long longCheckStep;
     private int deferralCount;
     private int shortProofCount;
     private int separationDeficit;
+    private int exclusionDeficit;
     private boolean hasGridWideRegion;
 
     /** The groups whose regions a longer search cannot reduce. */
@@ -83,6 +92,7 @@ final class ConflictCheck {
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
+        longCheckStep = checker.traversal().getMeter().getStepCount() + LONG_CHECK_STEPS;
         table = ExposureTable.of(rules.facts().getModel(), movement.isClose());
         regions = new ExposedRegions(movement, rules.facts(), checker);
     }
@@ -268,9 +278,14 @@ final class ConflictCheck {
                 : unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
         boolean isUnbounded = (groups & boundedGroups) == 0;
         // No feature bounds the sides of a synchronous area, so they usually are the whole grid.
-        boolean defersRegions = claim.rule() == ReasonCode.UNSYNCHRONIZED_PARALLEL && !movement.isClose();
+        boolean defersRegions =
+                claim.rule() == ReasonCode.UNSYNCHRONIZED_PARALLEL && !movement.isClose() && !isLongCheck();
+
         boolean isSafe = claim.formula().isConstant(false)
                 || passesHoldsAfterOpening(obligation, view)
+                || (isLongCheck()
+                        && exclusionDeficit < MAX_EXCLUSION_DEFICIT
+                        && isOutsideOwnRegions(obligation, groups, view))
                 || (!defersCondition && stillPasses.getAsBoolean())
                 || (isUnbounded
                         && shortProofCount++ < MAX_SHORT_PROOF_COUNT
@@ -279,6 +294,7 @@ final class ConflictCheck {
                 || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
                 || checker.isProven(claim)
                 || (isUnbounded && defersRegions && isOutsideRegions(obligation, groups, view))
+                || isOutsideOwnRegions(obligation, groups, view)
                 || (checker.prover().requestsPermitProof(claim)
                         && (stillPasses.getAsBoolean() || checker.isProven(claim)));
         return isSafe ? null : claim;
@@ -288,6 +304,22 @@ final class ConflictCheck {
         int device = obligation.movement().device();
         return regions.excludesDevice(device, groups)
                 && (view.tripVersion() == Facts.NO_TRIPS || reclose.excludesDevice(device, groups));
+    }
+
+    /** At a station that has fallen silent since the permit, the sides of the movement are often far smaller on its retained readings. */
+    private boolean isOutsideOwnRegions(Obligation obligation, long groups, Facts view) {
+        if (!obligation.category().isRetained()) {
+            return false;
+        }
+        boolean isOutside = regionsByView
+                .computeIfAbsent(view, unused -> new ExposedRegions(movement, view, checker))
+                .excludesDeviceLocally(obligation.movement().device(), groups);
+        exclusionDeficit += isOutside ? -MAX_EXCLUSION_DEFICIT : 1;
+        return isOutside;
+    }
+
+    private boolean isLongCheck() {
+        return checker.traversal().getMeter().getStepCount() > longCheckStep;
     }
 
     private boolean isSeparate(Obligation obligation, long groups) {

@@ -32,6 +32,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Finds, from the device of one movement, the devices whose permits have an {@link Exposure} to it. */
 final class ExposedRegions {
@@ -73,7 +74,7 @@ final class ExposedRegions {
      */
     private record Region(boolean isBounded, int stepLimit, IntList nodes, IntList points) {}
 
-    /** {@code facts} are the current ones, whose worlds include those of all retained readings. */
+    /** The regions serve each permit whose worlds are among those of {@code facts}. The current ones include those of all retained readings. */
     ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker) {
         this.movement = movement;
         this.facts = facts;
@@ -124,9 +125,23 @@ final class ExposedRegions {
 
     /** Returns true only if {@code device} is exposed in none of {@code groups}. */
     boolean excludesDevice(int device, long groups) {
+        return matchAllExposures(groups, exposure -> !findDevices(exposure).contains(device));
+    }
+
+    /** As {@link #excludesDevice}, without a long search. */
+    boolean excludesDeviceLocally(int device, long groups) {
+        IntList points = new IntArrayList();
+        return matchAllExposures(groups, exposure -> {
+            points.clear();
+            return addLocalDevices(exposure, points) && !points.contains(device);
+        });
+    }
+
+    /** Returns false if one of {@code groups} has no exposure. */
+    private boolean matchAllExposures(long groups, Predicate<Exposure> predicate) {
         for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
             Exposure exposure = table.getExposure(remaining);
-            if (exposure == null || findDevices(exposure).contains(device)) {
+            if (exposure == null || !predicate.test(exposure)) {
                 return false;
             }
         }
@@ -138,11 +153,9 @@ final class ExposedRegions {
      * of the permit and one of the command. It searches from either end, and on the permit's own readings.
      */
     boolean excludesPermit(Obligation obligation, long groups, int stepLimit) {
-        for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {
-            Exposure exposure = table.getExposure(remaining);
-            if (exposure == null || exposure.lacking() == NONE || exposure.extent().disconnectorFeature != NONE) {
-                return false;
-            }
+        if (!matchAllExposures(
+                groups, exposure -> exposure.lacking() != NONE && exposure.extent().disconnectorFeature == NONE)) {
+            return false;
         }
         Exposure previous = null;
         for (long remaining = groups; remaining != 0; remaining &= remaining - 1) {

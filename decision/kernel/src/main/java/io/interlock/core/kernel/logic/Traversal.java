@@ -31,7 +31,7 @@ public final class Traversal {
 
     /** The searches of {@link #acceptsRegion} on the contraction. A coarser level is faster in a silent area, but may reject a valid region. */
     private static final List<Attempt> ATTEMPTS = List.of(
-            new Attempt(Level.GRID, 0.25),
+            new Attempt(Level.GRID, 1.0 / 16),
             new Attempt(Level.AREA, Integer.MAX_VALUE),
             new Attempt(Level.GRID, 4),
             new Attempt(Level.COARSE, Integer.MAX_VALUE),
