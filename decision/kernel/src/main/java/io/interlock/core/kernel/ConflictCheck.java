@@ -63,7 +63,7 @@ final class ConflictCheck {
     /** After this many steps, the regions on the readings of each permit are searched before its proofs. */
     private static final int LONG_CHECK_STEPS = 10_000;
 
-    /** As {@link #MAX_SEPARATION_DEFICIT}, for those regions. */
+    /** They may fail this often at first, and {@link #MAX_SEPARATION_DEFICIT} times for each success. */
     private static final int MAX_EXCLUSION_DEFICIT = 2;
 
     private final RuleCheck rules;
@@ -314,7 +314,7 @@ final class ConflictCheck {
         boolean isOutside = regionsByView
                 .computeIfAbsent(view, unused -> new ExposedRegions(movement, view, checker))
                 .excludesDeviceLocally(obligation.movement().device(), groups);
-        exclusionDeficit += isOutside ? -MAX_EXCLUSION_DEFICIT : 1;
+        exclusionDeficit += isOutside ? -MAX_SEPARATION_DEFICIT : 1;
         return isOutside;
     }
 
