@@ -220,7 +220,7 @@ or at most 1.36 each for 1,000 stations. Answers had a p99 of 31 ms and a maximu
 With a leader kill (a78cd68b, one run each), the gateways used 2.22 and 1.71 cores, the slowest answer took 171 ms, and 232 answers of the warm-up took over 250 ms.
 A restoration on 420 stations with a leader kill had a p99 of 88 ms and a maximum of 166 ms, which misses the 50 ms. That preceded the [shorter wait](#openings-at-a-silent-station), whose gain was not measured on processes.
 
-A further fault check (a78cd68b; 70 faults with lost majorities, 60% IEC 104, three cores) **failed**: `OPENING_EXCEPTION` once in 7,208 cases ([traced](bugs/lagging-station-records.md#open)), `RECOVERY` once with 5.4 s after a pause
+A further fault check (a78cd68b; 70 faults with lost majorities, 60% IEC 104, three cores) **failed**: `OPENING_EXCEPTION` once in 7,208 cases ([traced](bugs/lagging-station-records.md#trace)), `RECOVERY` once with 5.4 s after a pause
 of both gateways (not traced), and `ANSWER_TIME` for 685 of 11,908. It recorded 90 trips for 64 real ones.
 
 The 24 scripts that reproduce earlier field bugs ran once on real processes (a78cd68b). They assume the default profile of 4.0.0, with two started connections. Nineteen held unchanged.

@@ -5,7 +5,7 @@ judgment here is model-run. Its readings of the code are in [the other checks](c
 
 ## Promises
 
-The list comes from the brief and the manual. [Guarantees](../docs/guarantees.md#promises) has those with a row in the fault check. That check sends no
+The list comes from the requirements and the manual. [Guarantees](../docs/guarantees.md#promises) has those with a row in the fault check. That check sends no
 deadline or copy of its own, reads no state, follows no event stream, revokes no token and withdraws no circuit. It sees a reclose or a running farm only if an accident follows.
 So `testing/client-check` adds these, in Python, with no code from the service or the fault check:
 

@@ -76,7 +76,7 @@ final class StationDialer implements Cancellable {
         String obstacle = interpreter.findDialObstacle();
         if (obstacle != null || !sessionFactory.getController().tryStartDialing()) {
             setProblem(requireNonNullElse(
-                    obstacle, "this gateway dials only to take over, so that it does not evict the active connection"));
+                    obstacle, "the standby dials only to take over, so that it does not evict the active connection"));
             loop.schedule(SUSPENSION_CHECK_INTERVAL_NS, this::startAttempt);
             return;
         }

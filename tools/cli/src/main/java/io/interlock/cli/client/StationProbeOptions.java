@@ -78,6 +78,7 @@ final class StationProbeOptions {
 
     static Stream<String> formatReport(ProbeReport report) {
         StringJoiner settings = new StringJoiner(", ", "Settings for station " + report.station() + ": ", "");
+        settings.setEmptyValue("Settings for station " + report.station() + ": none");
         if (report.eventQueue() != null) {
             settings.add("\"eventQueue\": \"" + report.eventQueue() + "\"");
         }

@@ -343,7 +343,7 @@ public final class SafetyChecker {
     }
 
     private boolean isOpening(Command command) {
-        return !command.isClose() && model.getSwitchKind(command.device()).isLoadBreaking();
+        return command.action().isOpening(model.getSwitchKind(command.device()));
     }
 
     public Reason createReason(ReasonCode code, Command command, String cause) {
