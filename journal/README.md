@@ -5,34 +5,6 @@ One file for each design decision, with the options that were tried, and one for
 ## Rules and proofs
 
 - [Three-valued coloring: what others do, and what we do](three-valued-coloring.md)
-- [Alarm life cycle](alarm-life-cycle.md)
-- [Late answers in the fault check](answer-time.md)
-- [Recovery after a restart of all replicas](aot-cache.md)
-- [Archive, history and backup](archive.md)
-- [Baseline](baseline.md)
-- [Capacity: handing over checked proofs](capacity.md)
-- [Checks of version 4.0.0](checks-of-4.0.0.md)
-- [Checks of version 5.0.0](checks-of-5.0.0.md)
-- [The independent check of 5.0.0](independent-check.md)
-- [Client failover](client-failover.md)
-- [Where a cluster's time goes](cluster-capacity.md)
-- [Concurrent checks](concurrent-checks.md)
-- [The CPU time of a replica](replica-cpu-time.md)
-- [Searches on contracted stations](contracted-searches.md)
-- [The cost of a check in a real cluster](cluster-checks.md)
-- [Silent areas, idle disconnectors and retained readings](silent-areas.md)
-- [Cluster identity and forced recovery](cluster-identity.md)
-- [Start-up and the first command](cold-start.md)
-- [Finding the permits that a command conflicts with](conflicts.md)
-- [Connectivity under 150,000 changes a second](connectivity.md)
-- [Consensus: MicroRaft as a passive state machine](consensus.md)
-- [Where the console keeps work in progress](console-state.md)
-- [The cost of a decision around its proofs](decision-overhead.md)
-- [The tail at Rudmere's size, and a warm-up of the evaluator](decision-warm-up.md)
-- [Ordinary deployment faults](deployment-faults.md)
-- [Deterministic simulation](deterministic-simulation.md)
-- [Single-line diagram layout](diagram-layout.md)
-- [Event stream and console freshness](event-stream.md)
 - [Exact verdicts without enumerating worlds](exactness.md)
 - [Permits that carry a proof](proofs.md)
 - [Local proofs](local-proofs.md)
@@ -54,6 +26,7 @@ One file for each design decision, with the options that were tried, and one for
 - [The cost of a step](step-cost.md)
 - [The cost of a decision around its proofs](decision-overhead.md)
 - [The cost of a check in a real cluster](cluster-checks.md)
+- [Silent areas, idle disconnectors and retained readings](silent-areas.md)
 - [The tail at Rudmere's size, and a warm-up of the evaluator](decision-warm-up.md)
 
 ## State and ordering
