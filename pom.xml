@@ -38,6 +38,7 @@
     <module>testing/simulator</module>
     <module>testing/workload</module>
     <module>testing/fault-harness</module>
+    <module>testing/load-flow-check</module>
     <module>testing/benchmarks</module>
     <module>testing/system-tests</module>
   </modules>

@@ -110,6 +110,12 @@ public final class LoadingTexts {
                 describeLoading(MessageTemplate.BRANCH_OVERLOAD, loading).clause()));
     }
 
+    public String describeHighLoading(BranchLoading loading) {
+        return MessageTemplate.HIGH_LOADING.formatText(Map.of(
+                "finding",
+                describeLoading(MessageTemplate.BRANCH_OVERLOAD, loading).clause()));
+    }
+
     public static String describeRisk(Risk risk) {
         return MessageTemplate.valueOf(risk.kind().name())
                 .formatText(Map.of("value", Long.toString((long) Math.ceil(risk.value()))));

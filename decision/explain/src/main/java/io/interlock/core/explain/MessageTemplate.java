@@ -65,6 +65,7 @@ enum MessageTemplate {
             "Warning: too many positions are uncertain to decide {rule}, so this opening could {hazard}."),
     LOADING_NOT_CHECKED("Warning: loading was not checked, because {cause}."),
     MARGINAL_LOADING("Loading is at its limit: {finding}."),
+    HIGH_LOADING("Warning: {finding} in active power alone, so reactive power may overload it or a branch nearby."),
     WIDE_ANGLE(
             "Warning: this opening would leave an angle of {value} degrees across the switch, so the voltage may collapse or the network lose stability."),
     MISSING_CAPACITY(

@@ -11,8 +11,8 @@ import io.interlock.core.model.ModelDefinition;
  * @param ratingMw infinite if the model has none
  */
 public record BranchLoading(int branch, double beforeMw, double afterMw, double ratingMw) {
-    /** A smaller share of a rating is within the deadband of a measurement, so it adds nothing to an overload. */
-    static final double MIN_INCREASE = 0.005;
+    /** A smaller share of a rating is within the deadbands of the measurements, so it adds nothing to an overload. */
+    static final double MIN_INCREASE = 0.01;
 
     /** The highest permitted loading. The excess over 1 keeps rounding from deciding about a branch that is exactly at its rating. */
     static final double MAX_LOADING = 1.0005;

@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param overloads at most one for each branch, with the highest loading first
  * @param doubt why the power that the commanded switch moves is not known, or null
  * @param marginalLoading one that is so close to a violation that rounding may decide, or null
+ * @param highLoading without any overload, one that reactive power could turn into one, or null
  * @param risk what a DC load flow cannot judge about the command, or null
  */
 public record LoadingVerdict(
         List<Overload> overloads,
         @Nullable Doubt doubt,
         @Nullable BranchLoading marginalLoading,
+        @Nullable BranchLoading highLoading,
         @Nullable Risk risk) {
-    public static final LoadingVerdict PASSED = new LoadingVerdict(List.of(), null, null, null);
+    public static final LoadingVerdict PASSED = new LoadingVerdict(List.of(), null, null, null, null);
 
     /**
      * A branch that the command takes above its rating, or to whose overload it adds.

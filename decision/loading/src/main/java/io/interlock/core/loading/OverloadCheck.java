@@ -98,10 +98,12 @@ public final class OverloadCheck {
             addUnknownOpenCase(alone, quality);
             addHiddenPickUps(before, after, quality);
         }
+        List<LoadingVerdict.Overload> overloads = findings.listOverloads();
         return new LoadingVerdict(
-                findings.listOverloads(),
+                overloads,
                 command.isClose() ? null : findOpeningDoubt(before, after, quality),
                 findings.findMarginalLoading(),
+                overloads.isEmpty() ? StabilityRisks.findHighLoading(alone) : null,
                 StabilityRisks.findRisk(alone, command.isClose() ? List.of() : after.listParts(network, before)));
     }
 

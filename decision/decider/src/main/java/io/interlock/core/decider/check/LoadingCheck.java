@@ -132,6 +132,8 @@ final class LoadingCheck {
         }
         if (loading.marginalLoading() != null) {
             notes.add(texts.describeMarginalLoading(loading.marginalLoading()));
+        } else if (loading.highLoading() != null && doubt == null) {
+            notes.add(texts.describeHighLoading(loading.highLoading()));
         }
         if (loading.risk() != null) {
             notes.add(LoadingTexts.describeRisk(loading.risk()));
