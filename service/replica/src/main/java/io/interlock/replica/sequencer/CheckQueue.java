@@ -113,11 +113,13 @@ final class CheckQueue {
         return next;
     }
 
+    /** While the short checks of other users have a backlog, a user gets one such worker. */
     private boolean canRunWithoutLimit(CheckTask task) {
+        boolean hasBacklog = shortTasks.getSize() - shortTasks.countItems(task.getUser()) >= workerCount;
         return countRunningTasks(other -> !other.isLimited) < maxUnlimitedCount
                 && countRunningTasks(
                                 other -> !other.isLimited && other.getUser().equals(task.getUser()))
-                        < maxUnlimitedCountPerUser;
+                        < (hasBacklog ? 1 : maxUnlimitedCountPerUser);
     }
 
     private int countRunningTasks(Predicate<CheckTask> filter) {

@@ -98,6 +98,18 @@ class CheckQueueTest {
         assertThat(other.isLimited).isFalse();
     }
 
+    @Test
+    void givesTheLongChecksOfABurstOneWorkerWhileOtherUsersHaveABacklog() {
+        for (String user : List.of("alice", "bob", "carol")) {
+            addTask("burst", RequestPriority.IMMEDIATE, true);
+            addTask(user, RequestPriority.NORMAL, false);
+        }
+
+        assertThat(List.of(queue.takeNextTask(), queue.takeNextTask()))
+                .map(CheckTask::getUser)
+                .containsExactly("burst", "alice");
+    }
+
     private CheckTask runNextTask() {
         CheckTask task = queue.takeNextTask();
         queue.removeRunningTask(task);
