@@ -56,6 +56,15 @@ final class JvmOptions {
             """;
 
     /**
+     * The optimizing compiler otherwise omits each branch that has not run. A follower that becomes the leader then discards
+     * compiled code all over, just when it has a backlog. Checks take a tenth longer. See journal/reserve-capacity.md.
+     */
+    private static final String NO_SPECULATION_OPTIONS = """
+            -XX:PerMethodTrapLimit=0
+            -XX:PerBytecodeTrapLimit=0
+            """;
+
+    /**
      * With C1's default inlining limits, a restarted replica interprets for seconds behind the queue of the one C1
      * thread. The threads exist from the start, so that none inherits a lower priority from {@link ThreadPriorities}.
      */
@@ -127,6 +136,7 @@ final class JvmOptions {
                 COLLECTOR_OPTIONS
                         + (ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_COLLECTOR_OPTIONS : "")
                         + EARLY_COMPILATION_OPTIONS
+                        + NO_SPECULATION_OPTIONS
                         + COMPILER_OPTIONS
                         + (countCompilerThreads(deployment).equals(Optional.of(MIN_COMPILER_THREADS))
                                 ? LOW_INLINING_OPTIONS
