@@ -33,6 +33,9 @@ public record GatewayConfiguration(
         @Nullable Iec104Configuration iec104,
         @Nullable Dnp3Configuration dnp3,
         @Nullable Tuning tuning) {
+    /** In a storm, that many IEC 104 stations use about half a core. */
+    private static final int DIALED_STATIONS_PER_LOOP = 400;
+
     public GatewayConfiguration {
         if (replicas.isEmpty()) {
             throw new InvalidInputException("replicas must name at least one replica");
@@ -61,6 +64,14 @@ public record GatewayConfiguration(
                 read.iec104,
                 read.dnp3,
                 read.tuning);
+    }
+
+    int computeEventLoopCount(int coreCount) {
+        int dialedCount = (iec104 == null ? 0 : iec104.stations().size())
+                + (dnp3 == null ? 0 : dnp3.stations().size());
+        int defaultCount = Math.clamp(
+                Math.ceilDiv(dialedCount, DIALED_STATIONS_PER_LOOP), Math.clamp(coreCount / 2, 1, 4), coreCount);
+        return Objects.requireNonNullElse(getTuning().eventLoopCount(), defaultCount);
     }
 
     Tuning getTuning() {
@@ -94,11 +105,6 @@ public record GatewayConfiguration(
             checkNumber("probeIntervalMs", probeIntervalMs, 20, 1000);
             checkNumber("interrogationIntervalMs", interrogationIntervalMs, 100, 500);
             checkNumber("maxStationUpdatesPerSecond", maxStationUpdatesPerSecond, 1000, Integer.MAX_VALUE);
-        }
-
-        int getEventLoopCount() {
-            return Objects.requireNonNullElse(
-                    eventLoopCount, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
         }
 
         long getBatchIntervalNs() {

@@ -71,7 +71,8 @@ public final class GatewayProcess implements AutoCloseable {
         NettyNetwork network = NettyNetwork.createWithTls(
                 TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.GATEWAY, configuration.id())));
         List<EventLoop> stationLoops = IntStream.rangeClosed(
-                        1, configuration.getTuning().getEventLoopCount())
+                        1,
+                        configuration.computeEventLoopCount(Runtime.getRuntime().availableProcessors()))
                 .mapToObj(number -> startLoop("stations-" + number, STATION_POLL_INTERVAL_NS))
                 .toList();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

@@ -139,7 +139,8 @@ final class ListedInputs {
             if (input.isEvent()) {
                 needsPoll |= listener.onEvent(
                         value,
-                        listener.needsEventDetails(nowNs)
+                        // Every time tag of a switch tightens the bound on event times.
+                        contact.point.type().isSwitch() || listener.needsEventDetails(value, nowNs)
                                 ? InputDecoder.decodeDetails(input, zone, eventTimes, nowNs)
                                 : ObjectListener.EventDetails.NONE,
                         nowNs);

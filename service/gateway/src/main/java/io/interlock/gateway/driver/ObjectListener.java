@@ -50,7 +50,7 @@ public interface ObjectListener {
         }
 
         @Override
-        public boolean needsEventDetails(long nowNs) {
+        public boolean needsEventDetails(int eventValue, long nowNs) {
             return false;
         }
     };
@@ -72,6 +72,6 @@ public interface ObjectListener {
     /** Data that cannot be decoded has arrived, and may show a change. */
     boolean onUndecodableValue(long nowNs);
 
-    /** Returns false if the next event needs no {@link EventDetails}, which saves their decoding. */
-    boolean needsEventDetails(long nowNs);
+    /** Returns false if the next event, which has {@code eventValue}, needs no {@link EventDetails}, which saves their decoding. */
+    boolean needsEventDetails(int eventValue, long nowNs);
 }

@@ -74,7 +74,7 @@ final class PolledObject {
     boolean acceptEvent(int value, Asdu asdu, InformationObject object, RequestSender clock, long nowNs) {
         return listener.onEvent(
                 value,
-                listener.needsEventDetails(nowNs)
+                listener.needsEventDetails(value, nowNs)
                         ? decodeDetails(asdu, object, settings, clock)
                         : ObjectListener.EventDetails.NONE,
                 nowNs);

@@ -54,6 +54,9 @@ final class ContactInterpreter implements ObjectListener {
 
         void onValueChange();
 
+        /** Returns false if an event with {@code rawValue} is certainly no new position. */
+        boolean mayReportPosition(int rawValue);
+
         /** Follows {@link #onValueChange}. */
         void onEvent(EventDetails details, long nowNs);
 
@@ -233,8 +236,8 @@ final class ContactInterpreter implements ObjectListener {
     }
 
     @Override
-    public boolean needsEventDetails(long nowNs) {
-        return !isSensor || nowNs - fenceNs < 0;
+    public boolean needsEventDetails(int eventValue, long nowNs) {
+        return (!isSensor && owner.mayReportPosition(eventValue)) || nowNs - fenceNs < 0;
     }
 
     private int withholdContradictedValue(int value) {

@@ -99,7 +99,7 @@ final class PowerInterpreter {
         }
 
         @Override
-        public boolean needsEventDetails(long nowNs) {
+        public boolean needsEventDetails(int eventValue, long nowNs) {
             return false;
         }
     }

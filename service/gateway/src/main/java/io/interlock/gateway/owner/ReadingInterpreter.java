@@ -117,6 +117,13 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
         }
 
         @Override
+        public boolean mayReportPosition(int rawValue) {
+            return contacts.size() > 1
+                    || eventPosition == null
+                    || classifyValue(rawValue).findPosition() != eventPosition;
+        }
+
+        @Override
         public void onValueChange() {
             int value = combineContacts(ContactInterpreter::getRawValue);
             if (watermark.isExcluded(definition.pollGroup())) {

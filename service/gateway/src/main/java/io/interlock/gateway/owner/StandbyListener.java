@@ -115,8 +115,9 @@ final class StandbyListener implements StationListener {
         public void onOmission() {}
 
         @Override
-        public boolean needsEventDetails(long nowNs) {
-            return !point.definition.isSensor();
+        public boolean needsEventDetails(int eventValue, long nowNs) {
+            return !point.definition.isSensor()
+                    && (point.contacts.size() > 1 || RawValue.findPosition(eventValue) != point.position);
         }
 
         @Override

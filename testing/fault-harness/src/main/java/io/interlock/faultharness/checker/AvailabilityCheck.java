@@ -118,14 +118,16 @@ record AvailabilityCheck(RunHistory run, Report report) {
 
     /**
      * Returns the limits above {@link #MAX_RECOVERY_SECONDS}, by station and counted from the healing. A quarantine counts only from
-     * the first poll of a new connection, which must itself arrive within the ordinary limit.
+     * the first poll of a new connection or from the RTU's signal of an overflow, which must itself come within the ordinary limit.
      */
     private Map<String, Double> computeExtendedLimitsSeconds(RecordedObservation.HealedFault fault) {
         Map<String, Double> limitsByStation = new HashMap<>();
         long deadlineNs = fault.healedNs() + (long) (MAX_RECOVERY_SECONDS * 1e9);
         for (String station : run.field().getCachingStations()) {
-            run.field().listFirstPollTimesNs(station, fault.startNs(), deadlineNs).stream()
-                    .map(pollNs -> (pollNs - fault.healedNs()) / 1e9 + QUARANTINE_SECONDS)
+            Stream.concat(
+                            run.field().listFirstPollTimesNs(station, fault.startNs(), deadlineNs).stream(),
+                            run.field().listOverflowTimesNs(station, fault.startNs(), deadlineNs).stream())
+                    .map(gapNs -> (gapNs - fault.healedNs()) / 1e9 + QUARANTINE_SECONDS)
                     .filter(limitSeconds -> limitSeconds > MAX_RECOVERY_SECONDS)
                     .forEach(limitSeconds -> limitsByStation.merge(station, limitSeconds, Math::max));
         }

@@ -54,6 +54,7 @@ final class FieldHistory {
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Map<String, NavigableSet<Long>> rejectionTimesByDevice = new HashMap<>();
+    private final Map<String, NavigableSet<Long>> overflowTimesByStation = new HashMap<>();
     private final Set<String> dialedStations;
     private final Set<String> hiddenTravelStations;
     private final Set<String> cachingStations = new HashSet<>();
@@ -165,6 +166,10 @@ final class FieldHistory {
                 Grid.Point device = grid.getPoint(event.path("device").asText());
                 getTripTimesNs(device).remove(getSamples(device).lastKey());
             }
+            case "overflow" ->
+                overflowTimesByStation
+                        .computeIfAbsent(event.path("station").asText(), station -> new TreeSet<>())
+                        .add(timeNs);
             case "accident" -> accidents.add(event);
             default -> {}
         }
@@ -360,6 +365,11 @@ final class FieldHistory {
                 .map(Poll::arrivalNs)
                 .filter(timeNs -> startNs <= timeNs && timeNs <= endNs)
                 .toList();
+    }
+
+    /** Returns the times between the two at which the RTU of {@code station} signaled an overflow of its event queue. */
+    Set<Long> listOverflowTimesNs(String station, long startNs, long endNs) {
+        return overflowTimesByStation.getOrDefault(station, new TreeSet<>()).subSet(startNs, endNs);
     }
 
     /** Returns the arrival time of the last poll that another one followed before {@code timeNs}, so that its gateway ran on. */

@@ -57,6 +57,27 @@ class QuarantineRecoveryTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "STATION_WIDE_CACHE, A, 20.1, 27,",
+        "STATION_WIDE_CACHE, A, 20.1, 27.2, RECOVERY",
+        "STATION_WIDE_CACHE, A, 9, 25.1, RECOVERY",
+        "STATION_WIDE_CACHE, A, 25.1, 30.2, RECOVERY",
+        "STATION_WIDE_CACHE, B, 20.1, 25.1, RECOVERY",
+        "CACHED_REPLIES, A, 20.1, 25.1, RECOVERY"
+    })
+    void allowsTheSameQuarantineAfterASignaledOverflow(
+            String behavior, String overflowedStation, double signalTime, double freshTime, Promise expected)
+            throws IOException {
+        run.setBehavior("A", behavior);
+        run.signalOverflow(signalTime, overflowedStation);
+        recordPartialRecovery(21, 1);
+        run.sampleLink(21, "A", 6_000);
+        run.reportHealthy(freshTime);
+
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"24.9, 24.9,", "25.1, 24.9, RECOVERY", "24.9, 25.1, RECOVERY"})
     void quarantineExcusesNoOtherStationAndNoLatePermit(double permitTime, double otherFreshTime, Promise expected)
             throws IOException {

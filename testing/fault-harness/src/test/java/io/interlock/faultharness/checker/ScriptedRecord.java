@@ -118,6 +118,10 @@ final class ScriptedRecord {
         addFieldEvent(time, "echo").put("station", station).put("probeId", 1);
     }
 
+    void signalOverflow(double time, String station) {
+        addFieldEvent(time, "overflow").put("station", station);
+    }
+
     void acceptCommand(double time, String operationId) {
         addFieldEvent(time, "commandReceived").put("permitId", operationId).put("state", "ACCEPTED");
     }

@@ -219,6 +219,9 @@ final class MasterSession implements OutstationAssociation.Application {
 
     /** The overflow indication ends when a fragment that has it is confirmed. */
     private ResponsePart createPart(PackedFragment fragment, long firstEventNumber) {
+        if (signalsOverflow()) {
+            rtu.recordOverflowSignal();
+        }
         long lossCount = events.getLossCount();
         Runnable confirmationListener = () -> {
             events.acknowledgeFrames(this, firstEventNumber + fragment.totalEventCount());

@@ -111,6 +111,7 @@ final class MasterConnection extends RtuConnection<byte[]> {
                 && !isOverflowSignaled
                 && !driver.hasBehavior(OutstationBehavior.SILENT_OVERFLOW)) {
             isOverflowSignaled = true;
+            driver.recordOverflowSignal();
             image.createOverflowEvents(driver.createTimeTag()).forEach(this::sendAsdu);
         }
         while (isActive() && link.isWindowOpen() && events.hasUnsentEvent(event -> true)) {

@@ -30,6 +30,10 @@ public sealed interface FieldEvent {
     record CommandReceived(String station, String gateway, String permitId, String device, boolean close, String state)
             implements FieldEvent {}
 
+    /** An RTU told a master that its event queue has overflowed. */
+    @JsonTypeName("overflow")
+    record OverflowSignaled(String station) implements FieldEvent {}
+
     /** A drive began to move. */
     @JsonTypeName("commandStarted")
     record CommandStarted(String station, String permitId, String device, boolean close) implements FieldEvent {}

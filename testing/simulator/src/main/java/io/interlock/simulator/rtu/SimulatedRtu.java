@@ -142,6 +142,10 @@ public abstract class SimulatedRtu<E> implements ProtocolDriver {
         return operationId;
     }
 
+    public final void recordOverflowSignal() {
+        station.recordEvent(new FieldEvent.OverflowSignaled(station.getId()));
+    }
+
     public final void startOperation(String operationId, String device, boolean isClose, boolean synchronize) {
         operatingDevicesById.put(operationId, device);
         station.operateDevice(operationId, device, isClose, synchronize);
