@@ -1,4 +1,4 @@
-"""Requests that move nothing, and so can run beside any other client: tags, tokens, reads, deadlines, copies and event streams."""
+"""Requests that move nothing, and so can run beside any other client: tags, marks, tokens, reads, deadlines, copies and event streams."""
 
 import csv
 import hashlib
@@ -19,15 +19,28 @@ COMMAND_USER = "operator59"
 TAG_USER = "operator58"
 TOKEN_USER = "operator57"
 STREAM_SILENCE_S = 3
+MARKED_SOURCE_COUNT = 16
 
 
 def summarize_station(view: Json) -> Json:
     return {"networkVersion": view["networkVersion"], "modelHash": view["modelHash"], "readings": view["readings"], "tags": [tag["id"] for tag in view["tags"]]}
 
 
+def get_permit_id(exchange: Json | None) -> str | None:
+    return exchange["reply"]["permitId"] if exchange and exchange["status"] == 200 else None
+
+
+def find_permit_state(client: RecordingClient, exchange: Json | None) -> str | None:
+    """Return the present state of the permit that `exchange` got, or None if it got none."""
+    if not get_permit_id(exchange):
+        return None
+    permit = client.send_until_final("permit", "GET", f"/v1/permits/{get_permit_id(exchange)}", client.get_token(READER), summarize=lambda reply: {"state": reply["state"]})
+    return permit["reply"]["state"] if permit and permit["status"] == 200 else "UNKNOWN"
+
+
 def cancel_permit(client: RecordingClient, exchange: Json | None) -> None:
-    if exchange and exchange["status"] == 200 and exchange["reply"]["permitId"]:
-        path = f"/v1/permits/{exchange['reply']['permitId']}?requestId={client.create_request_id()}"
+    if get_permit_id(exchange):
+        path = f"/v1/permits/{get_permit_id(exchange)}?requestId={client.create_request_id()}"
         client.send_until_final("cancellation", "DELETE", path, client.get_token(COMMAND_USER), summarize=lambda permit: {"state": permit["state"]})
 
 
@@ -36,6 +49,9 @@ class ApiScenarios:
         self.client = client
         self.stations = [station["id"] for station in model["stations"]]
         self.earthing_switches = [switch for switch in model["switches"] if switch["kind"] == "EARTHING_SWITCH" and switch["normalPosition"] == "OPEN"]
+        station_by_node = {node["id"]: node["station"] for node in model["nodes"]}
+        self.station_by_source = {source["id"]: station_by_node[source["node"]] for source in model["sources"][:MARKED_SOURCE_COUNT]}
+        self.mark_count = 0
         self.revoked_tokens: list[tuple[str, str]] = []
         self.last_event_id: str | None = None
         self._field_files = [path.open("rb") for path in field_files]
@@ -78,6 +94,20 @@ class ApiScenarios:
             tag = added["reply"]["id"]
             client.send_until_final("tagRemoval", "DELETE", f"/v1/tags/{tag}?requestId={client.create_request_id()}", token, summarize=lambda reply: {"id": reply["id"]})
             self.read_everywhere(switch["station"])
+
+    def mark_source(self) -> None:
+        """Mark one source or end its mark. Then read it, and another one whose mark may be older than a fault, on every replica."""
+        client, sources = self.client, list(self.station_by_source)
+        source, is_unavailable = random.choice(sources), random.random() < 0.5
+        self.mark_count += 1
+        body = {"requestId": client.create_request_id(), "source": source, "unavailable": is_unavailable, "justification": "Client check"}
+        if not client.send_until_final("sourceMark", "POST", "/v1/source-marks", client.get_token(TAG_USER), body, source=source, unavailable=is_unavailable, number=self.mark_count):
+            # An unanswered mark could take effect after a later one.
+            del self.station_by_source[source]
+            return
+        for read_source in (source, random.choice(sources)):
+            client.send_to_all("sources", "GET", f"/v1/sources?station={self.station_by_source[read_source]}", client.get_token(READER), source=read_source,
+                               summarize=lambda reply: {"unavailable": [entry["id"] for entry in reply if entry["mark"]]})
 
     def create_command(self) -> Json:
         return {"requestId": self.client.create_request_id(), "device": random.choice(self.earthing_switches)["id"], "action": "CLOSE"}

@@ -16,9 +16,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api_scenarios import ApiScenarios
-from checks import CHECKS, FieldTruth, History
+from checks import CHECKS
 from corruptions import detects_corruption
 from field_scenarios import FieldScenarios
+from history import FieldTruth, History
+from loading_checks import LOADING_CHECKS
+from loading_islands import list_islands
+from loading_scenarios import LoadingScenarios
 from recording import RecordingClient, read_json_lines
 
 FIELD_PROMISES = ("RECLOSING", "GRID_FOLLOWING", "WITHDRAWALS", "WRITE_SKEW")
@@ -32,15 +36,20 @@ def record_run(cluster_file: Path, record_file: Path, field_files: list[Path], d
     if model is None:
         sys.exit(f"the simulator of {cluster_file} did not return its model")
     api = ApiScenarios(client, model, field_files)
-    client.add_record("start", hasTrips=has_trips)
+    islands = list_islands(model) if has_trips else []
+    client.add_record("start", hasTrips=has_trips, hasIslands=bool(islands))
     stop = threading.Event()
     # Each scenario, its pause between two runs in seconds, and the number of its instances.
     scenarios: list[tuple[Callable[[], None], float, int]] = [
         (api.read_changed_station, 0.04, 1), (api.read_statuses, 0.5, 1), (api.add_and_remove_tag, 0.3, 1), (api.send_with_deadline, 0.1, 4),
-        (api.send_with_copies, 0.2, 1), (api.create_and_revoke_token, 1, 1), (api.download_model, 4, 1), (api.follow_events, 0.05, 1)]
+        (api.send_with_copies, 0.2, 1), (api.create_and_revoke_token, 1, 1), (api.download_model, 4, 1), (api.follow_events, 0.05, 1),
+        (api.mark_source, 1, 1)]
     if has_trips:
         field = FieldScenarios(client, model, stop)
         scenarios += [(field.probe_farm, 1, 1), (field.probe_line, 1, 3)]
+    for station in islands:
+        loading = LoadingScenarios(client, station, stop)
+        scenarios += [(loading.run_probes, 0, 1), (loading.read_power, 0.4, 1)]
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda *_: stop.set())
 
@@ -66,9 +75,11 @@ def check_record(record_file: Path, field_files: list[Path]) -> bool:
     if not history.records["export"]:
         print("No replica exported its journal, so the checks that compare with it are skipped.")
     has_passed = bool(history.records["export"])
+    start = history.records["start"][0]
+    skipped_promises = [*([] if start["hasTrips"] else FIELD_PROMISES), *([] if start["hasIslands"] else LOADING_CHECKS), *([] if history.records["export"] else JOURNAL_PROMISES)]
     print(f"{'Promise':20}{'Cases':>9}{'Violations':>12}  Corrupted record")
     for promise, check in CHECKS.items():
-        if (promise in FIELD_PROMISES and not history.records["start"][0]["hasTrips"]) or (promise in JOURNAL_PROMISES and not history.records["export"]):
+        if promise in skipped_promises:
             continue
         cases = list(check(history))
         violations = [case.evidence for case in cases if not case.holds]
@@ -87,7 +98,7 @@ def main() -> None:
     parser.add_argument("--cluster", type=Path, required=True, help="cluster.json; the directory field beside it has the simulator's recordFile (*.jsonl)")
     parser.add_argument("--record", type=Path, required=True, help="a new file for the record")
     parser.add_argument("--duration", type=float, default=60, help="seconds; SIGTERM ends the recording earlier")
-    parser.add_argument("--trips", action="store_true", help="also trip breakers of a model with storm equipment. Beside the fault check, this needs its --restoration")
+    parser.add_argument("--trips", action="store_true", help="also trip breakers of a model with storm equipment, and move those of loading_islands.py. Beside the fault check, this needs its --restoration")
     parser.add_argument("--check-only", action="store_true", help="check an existing record")
     arguments = parser.parse_args()
     field_files = sorted((arguments.cluster.parent / "field").glob("*.jsonl"))

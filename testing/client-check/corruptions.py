@@ -3,8 +3,10 @@
 from collections.abc import Callable
 from typing import Any
 
-from checks import CHECKS, DEFINITE_READINGS, MAX_READING_AGE_NS, History
-from recording import Json
+from checks import CHECKS, DEFINITE_READINGS
+from history import MAX_READING_AGE_NS, History
+from loading_checks import MIN_DISPATCH_PROBE_COUNT, POWER_TOLERANCE_MW, list_line_flows_mw
+from recording import SECOND_NS, Json
 
 # The container, the key in it, and the wrong value.
 Corruption = tuple[Any, Any, Any]
@@ -73,6 +75,39 @@ def permit_probe(promise: str) -> Callable[[History], Corruption]:
     return lambda history: (find_last_evidence(history, promise)["reply"], "outcome", "PERMITTED")
 
 
+def revert_power(history: History) -> Corruption:
+    """Return a flow that a line had in the 10 s before a read, but not as recently as the promise demands."""
+    for case in CHECKS["TRUE_POWER"](history):
+        branch, breaker, flows_mw, read = case.evidence
+        for earlier_mw in list_line_flows_mw(history, read["station"], breaker, read["sendNs"] - 10 * SECOND_NS, read["receiveNs"]):
+            if case.holds and all(abs(earlier_mw - flow_mw) > POWER_TOLERANCE_MW for flow_mw in flows_mw):
+                return read["reply"], branch, earlier_mw
+    raise IndexError("no read follows a change of power by over 2 s")
+
+
+def void_permits(history: History) -> Corruption:
+    """Return the record's commands, with SECTION_CHANGED in each answer to one island's dispatch probes."""
+    station = next(case.evidence[0] for case in CHECKS["POWER_KEEPS_PERMITS"](history) if case.holds and len(case.evidence[1]) >= MIN_DISPATCH_PROBE_COUNT)
+    return history.records, "command", [
+        command | {"reply": command["reply"] | {"codes": ["SECTION_CHANGED"]}} if command["status"] == 200 and command.get("followsPower") and command["station"] == station else command
+        for command in history.records["command"]]
+
+
+def add_conflict(history: History) -> Corruption:
+    permitted, other = sorted(find_last_evidence(history, "LOADING_CONFLICTS")["replies"], key=lambda reply: reply["permitId"] is None)
+    return other, "conflictingPermits", [permitted["permitId"]]
+
+
+def extend_override(history: History) -> Corruption:
+    refusal = [case.evidence for case in CHECKS["OVERRIDE_BRANCHES"](history) if case.holds and case.evidence["reply"]["outcome"] == "REFUSED"][-1]
+    return refusal["reply"], "outcome", "PERMITTED"
+
+
+def lose_mark(history: History) -> Corruption:
+    read = [case.evidence for case in CHECKS["SOURCE_MARKS"](history) if case.holds and case.evidence["source"] in case.evidence["reply"]["unavailable"]][-1]
+    return read["reply"], "unavailable", []
+
+
 CORRUPTIONS: dict[str, Callable[[History], Corruption]] = {
     "LINEARIZABLE_READS": reduce_read_version,
     "READ_CONTENT": hide_tag,
@@ -90,6 +125,13 @@ CORRUPTIONS: dict[str, Callable[[History], Corruption]] = {
     "GRID_FOLLOWING": permit_probe("GRID_FOLLOWING"),
     "WITHDRAWALS": permit_probe("WITHDRAWALS"),
     "WRITE_SKEW": lambda history: (find_last_evidence(history, "WRITE_SKEW"), "permitStates", ["ISSUED", "ISSUED"]),
+    "SOURCE_MARKS": lose_mark,
+    "TRUE_POWER": revert_power,
+    "POWER_KEEPS_PERMITS": void_permits,
+    "OVERLOADS": permit_probe("OVERLOADS"),
+    "JOINT_OVERLOADS": lambda history: (find_last_evidence(history, "JOINT_OVERLOADS"), "permitStates", ["ISSUED", "ISSUED"]),
+    "LOADING_CONFLICTS": add_conflict,
+    "OVERRIDE_BRANCHES": extend_override,
 }
 
 

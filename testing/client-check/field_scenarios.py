@@ -10,7 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from api_scenarios import COMMAND_USER, cancel_permit
+from api_scenarios import COMMAND_USER, cancel_permit, find_permit_state
 from recording import READER, SECOND_NS, Json, RecordingClient, summarize_decision
 
 ISLAND_TIME_NS = 3 * SECOND_NS
@@ -124,11 +124,7 @@ class FieldScenarios:
         start_ns = time.monotonic_ns()
         requests = [self.client.executor.submit(self.request_permit, *command) for command in random.sample([(bay["disconnector"], "OPEN"), (bay["breaker"], "CLOSE")], 2)]
         exchanges = [request.result() for request in requests]
-        states = []
-        for exchange in exchanges:
-            if exchange and exchange["status"] == 200 and exchange["reply"]["permitId"]:
-                permit = self.client.send_until_final("permit", "GET", f"/v1/permits/{exchange['reply']['permitId']}", self.client.get_token(READER), summarize=lambda reply: {"state": reply["state"]})
-                states.append(permit["reply"]["state"] if permit and permit["status"] == 200 else "UNKNOWN")
+        states = [state for exchange in exchanges if (state := find_permit_state(self.client, exchange))]
         self.client.add_record("race", sendNs=start_ns, receiveNs=time.monotonic_ns(), witness=witness, permitStates=states)
         for exchange in exchanges:
             cancel_permit(self.client, exchange)

@@ -37,7 +37,17 @@ def summarize_decision(decision: Json) -> Json:
     """Return the fields that the checks read, and a digest of those that must be equal in all copies of the decision."""
     summary = {field: decision[field] for field in ("decisionId", "outcome", "networkVersion", "requestId", "permitId")}
     content = [decision[field] for field in ("device", "action", "permit", "reasons", "notes", "wallTimeMs")]
-    return summary | {"codes": [reason["code"] for reason in decision["reasons"]], "digest": compute_digest([summary, content])}
+    reasons = decision["reasons"]
+    return summary | {
+        "digest": compute_digest([summary, content]),
+        "action": decision["action"],
+        "codes": [reason["code"] for reason in reasons],
+        "dependsOnUnknown": any(reason["dependsOnUnknown"] for reason in reasons),
+        "branches": [element["id"] for reason in reasons if reason["code"] == "BRANCH_OVERLOAD" for element in reason["path"]],
+        "conflictingPermits": decision["preemptedPermits"] + [reason["conflict"]["permitId"] for reason in reasons if reason["code"] == "PERMIT_CONFLICT"],
+        "skipsLoading": any("loading was not checked" in note for note in decision["notes"]),
+        "lacksOverride": any(note.startswith("Override ") and " does not apply: " in note for note in decision["notes"]),
+    }
 
 
 def read_json_lines(path: Path) -> Iterator[Json]:

@@ -113,6 +113,8 @@ final class OpeningRefusalCheck {
                         || mayHaveMissedDeadline(refusal);
             case "LOAD_INTERRUPTION", "NETWORK_SPLIT" ->
                 !new SwitchingRules(run.createCertainWorld(refusal), device, false).hasParallelPath();
+            // The record has no flows. The client check judges this rule where it knows them.
+            case "BRANCH_OVERLOAD" -> !refusal.decision().uncertainReasonCodes().contains(code);
             case "ADDRESS_UNVERIFIED" ->
                 dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
                         .anyMatch(dispatch -> explainsSuspicion(dispatch, refusal));
