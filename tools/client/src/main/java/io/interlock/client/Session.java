@@ -32,6 +32,7 @@ import io.interlock.protocol.http.ElementIds;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
+import io.interlock.protocol.http.StationPower;
 import io.vertx.core.http.HttpMethod;
 import java.io.OutputStream;
 import java.util.List;
@@ -274,6 +275,10 @@ public final class Session {
     /** Returns the colors, readings and link state of one station. */
     public CompletableFuture<StationColoring> getStationColoring(String station) {
         return caller.getResource("/v1/stations/" + encodeSegment(station) + "/coloring", StationColoring.class);
+    }
+
+    public CompletableFuture<StationPower> getStationPower(String station) {
+        return caller.getResource("/v1/stations/" + encodeSegment(station) + "/power", StationPower.class);
     }
 
     public CompletableFuture<List<SearchHit>> searchElements(String text) {

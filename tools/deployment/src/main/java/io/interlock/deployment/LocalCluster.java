@@ -3,6 +3,7 @@ package io.interlock.deployment;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.PowerPoints;
 import io.interlock.generator.GridLoading;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
@@ -39,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
     private final List<String> jvmOptions;
     private final List<String> simulatedStations;
+    private final boolean hasPowerPoints;
     private final ProxyNetwork network;
     private final Map<String, String> proxyUrlByReplica = new LinkedHashMap<>();
     private boolean isClosed;
@@ -81,6 +83,7 @@ public final class LocalCluster implements AutoCloseable {
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
+        hasPowerPoints = PowerPoints.hasRating(model);
         simulatedStations = model.stations().stream()
                 .map(ModelDefinition.Station::id)
                 .filter(id -> !externalIds.contains(id))
@@ -176,6 +179,7 @@ public final class LocalCluster implements AutoCloseable {
                 getClusterFile(),
                 replicaId,
                 Set.copyOf(simulatedStations)::contains,
+                hasPowerPoints ? simulatedStations : List.of(),
                 () -> processes.forEach(LocalCluster::checkAlive));
     }
 

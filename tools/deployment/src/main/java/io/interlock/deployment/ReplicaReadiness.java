@@ -24,9 +24,13 @@ final class ReplicaReadiness {
 
     private ReplicaReadiness() {}
 
-    /** Waits until {@code replicaId} is warm and sees the simulated stations fresh. {@code failureCheck} throws to end the wait. */
+    /** Waits until {@code replicaId} is warm and sees the simulated stations fresh, and the power of {@code powerStations}. {@code failureCheck} throws to end the wait. */
     static void waitUntilReady(
-            ClusterFile clusterFile, String replicaId, Predicate<String> isSimulated, Runnable failureCheck) {
+            ClusterFile clusterFile,
+            String replicaId,
+            Predicate<String> isSimulated,
+            List<String> powerStations,
+            Runnable failureCheck) {
         List<String> urls = clusterFile.replicas().stream()
                 .filter(replica -> replica.id().equals(replicaId))
                 .map(ClusterFile.Replica::url)
@@ -38,7 +42,20 @@ final class ReplicaReadiness {
                     .map(user -> client.openSession(user.token()))
                     .collect(Collectors.toCollection(ArrayDeque::new));
             waitUntilResolved(replicaId, () -> findProblem(sessions, isSimulated), failureCheck);
+            for (String station : sessions.isEmpty() ? List.<String>of() : powerStations) {
+                waitUntilResolved(replicaId, () -> findPowerProblem(sessions.getLast(), station), failureCheck);
+            }
         }
+    }
+
+    /** Until a station's first report of power, commands are not checked for loading. */
+    private static String findPowerProblem(Session session, String station) {
+        return session.getStationPower(station)
+                .thenApply(power -> power.points().isEmpty() || power.ageMs() != null
+                        ? ""
+                        : "station " + station + " reports no power")
+                .exceptionally(Throwable::toString)
+                .join();
     }
 
     /** Only a replica with a quorum rejects a token, so nothing more can be learned once it has rejected all. */

@@ -72,7 +72,7 @@ public final class SingleProcessCluster implements AutoCloseable {
     }
 
     private void waitUntilReady(String replicaId) {
-        ReplicaReadiness.waitUntilReady(clusterFile, replicaId, station -> true, () -> {});
+        ReplicaReadiness.waitUntilReady(clusterFile, replicaId, station -> true, List.of(), () -> {});
     }
 
     /** Half of the stations use IEC 104. */

@@ -3,6 +3,7 @@ package io.interlock.modelimport;
 import static io.interlock.modelimport.CimDocumentBuilder.formatReference;
 import static io.interlock.modelimport.CimDocumentBuilder.formatValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.interlock.core.model.ModelDefinition;
@@ -11,6 +12,8 @@ import io.interlock.core.model.ModelDefinition.BranchEnd;
 import io.interlock.modelimport.assembly.ImportWarning;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The line L of 12 ohms joins a2 and b1, at 132 kV. {@link ConformityModelsTest} compares whole models with PowSyBl. */
 class LoadingImportTest extends ImportTestBase {
@@ -78,6 +81,65 @@ class LoadingImportTest extends ImportTestBase {
 
         assertThat(model.loads().getFirst().activePowerMw()).isNull();
         assertThat(model.lines().getFirst().reactanceOhm()).isEqualTo(12);
+    }
+
+    @Test
+    void overlayCorrectsAndRemovesValues() {
+        ModelDefinition model = importWithOverlay(
+                        document.buildXml(),
+                        "rating_mw,L,,\"120,5\"",
+                        "reactance_ohm,,line,none",
+                        "priority,,load,3",
+                        "priority,D,,1.00",
+                        "active_power_mw,D,,4E1",
+                        "max_power_mw,G,,0")
+                .model()
+                .getDefinition();
+
+        assertThat(model.lines()).containsExactly(new Branch("L", null, List.of("a2", "b1"), null, 120.5, null));
+        assertThat(model.loads().getFirst().priority()).isEqualTo(1);
+        assertThat(model.loads().getFirst().activePowerMw()).isEqualTo(40);
+        assertThat(model.sources().getFirst().maxPowerMw()).isZero();
+    }
+
+    @Test
+    void overlayCorrectsOneLegOrAll() {
+        document.addEquipment("Clamp", "C", "a3")
+                .updateObject("Clamp", "C", formatReference("Clamp.ACLineSegment", "L"));
+        String xml = document.buildXml();
+
+        assertThat(importWithOverlay(xml, "rating_mw,L,,30,3", "reactance_ohm,L,,-2")
+                        .model()
+                        .getDefinition()
+                        .lines()
+                        .getFirst()
+                        .ends())
+                .containsExactly(new BranchEnd(-2.0, null), new BranchEnd(-2.0, null), new BranchEnd(-2.0, 30.0));
+        assertThatThrownBy(() -> importWithOverlay(xml, "rating_mw,L,,30,3", "rating_mw,L,,40"))
+                .hasMessageContaining("contradicts");
+        assertThatThrownBy(() -> importWithOverlay(xml, "rating_mw,L,,30,4")).hasMessageContaining("terminal is '4'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+rating_mw,L,,1.200 | unambiguous number
+rating_mw,L,,0 | megawatts above 0
+rating_mw,L,,120 MVA | without a unit
+rating_mw,L,,120,1 | leave terminal empty
+max_power_mw,G,,500000 | megawatts from 0 to 100000
+priority,D,,1.5 | an integer from 1
+""")
+    void overlayRejectsAnUnclearValue(String row, String expectedText) {
+        assertThatThrownBy(() -> importWithOverlay(document.buildXml(), row))
+                .hasMessageContainingAll("line 2", expectedText);
+    }
+
+    @Test
+    void joinsBothEndsOnOneNodeWithoutAReactance() {
+        document.addSwitch("Breaker", "bridged", false, "b1", "b1");
+
+        assertThat(importModel().lines())
+                .contains(new Branch("bridged#bridge", null, List.of("b1", "bridged#end"), 0.0, null, null));
     }
 
     private void addLimit(String id, String terminal, String type, String className, int value) {

@@ -1,6 +1,7 @@
 package io.interlock.iec104.pointlist;
 
 import static io.interlock.iec104.pointlist.PointList.NO_ADDRESS;
+import static io.interlock.protocol.codec.CsvTable.formatDecimal;
 import static io.interlock.protocol.pointlist.PointTable.ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.COMMAND_ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.COMMAND_TYPE;
@@ -14,7 +15,6 @@ import static io.interlock.protocol.pointlist.PointTable.SYNCHRONIZE_ADDRESS;
 import static io.interlock.protocol.pointlist.PointTable.TYPE;
 import static io.interlock.protocol.pointlist.PointTable.createCellError;
 import static io.interlock.protocol.pointlist.PointTable.formatCells;
-import static io.interlock.protocol.pointlist.PointTable.formatDecimal;
 import static io.interlock.protocol.pointlist.PointTable.parseDirectExecute;
 import static io.interlock.protocol.pointlist.PointTable.parseInteger;
 import static io.interlock.protocol.pointlist.PointTable.parseKvPerUnit;

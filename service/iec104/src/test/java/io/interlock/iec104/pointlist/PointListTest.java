@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelBuilder;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.generator.GridGenerator;
@@ -27,10 +28,64 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PointListTest {
+    private static final String POWER_HEADER = "station,point,type,common_address,address,kv_per_unit,mw_per_unit\n";
     private static final String TABLE = """
             station,point,type,common_address,address,kv_per_unit,command_address,synchronize_address
             A,Q0,double,5,1,,101,
             """;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+-0.001 | -0.001
+"'-1,5" | -1.5
+\u22121E-3 | -0.001
++1.2500 | 1.25
+""")
+    void readsTheSignedScaleOfPower(String cell, double expected) {
+        PointList pointList = parseText(POWER_HEADER + "A,load:D,scaled,5,2,," + cell);
+
+        assertThat(pointList.getStation("A").points().getFirst().mwPerUnit()).isEqualTo(expected);
+        assertThat(PointListCsv.parseTable(PointListCsv.formatTable(pointList))).isEqualTo(pointList);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+A,load:D,float,5,2,,0 | a number other than 0
+A,load:D,float,5,2,,-1.000 | an unambiguous number
+A,load:D,float,5,2,, | the MW that a value of 1 stands for
+A,load:D,float,5,2,1,1 | because the row has mw_per_unit
+A,load:D,double,5,2,,1 | an empty cell for type double
+""")
+    void rejectsAnUnclearPowerRow(String row, String expectedText) {
+        assertThatThrownBy(() -> parseText(POWER_HEADER + row)).hasMessageContainingAll("line 2", expectedText);
+    }
+
+    @Test
+    void validatesOptionalPowerRows() {
+        ModelBuilder builder = new ModelBuilder();
+        builder.addStation(new ModelDefinition.Station("A", null));
+        List.of("a", "b").forEach(node -> builder.addNode(new ModelDefinition.Node(node, null, "A", 33)));
+        builder.addSensor(new ModelDefinition.VoltageSensor("V", null, "a"));
+        builder.addLine(new ModelDefinition.Branch("L", null, List.of("a", "b"), 1.0, 10.0, null));
+        builder.addLoad(new ModelDefinition.Load("D", null, "b"));
+        ModelDefinition model = builder.build();
+        String sensor = POWER_HEADER + "A,V,float,5,1,1,\n";
+
+        assertThat(PointListValidator.validatePointList(
+                        PointListGenerator.generatePointList(model).getPointsByStation(), model))
+                .isEmpty();
+        assertThat(PointListValidator.validatePointList(parseText(sensor).getPointsByStation(), model))
+                .isEmpty();
+        assertThat(PointListValidator.validatePointList(
+                        parseText(sensor + "A,line:L,float,5,2,,1\nA,load:D,float,5,3,1,")
+                                .getPointsByStation(),
+                        model))
+                .extracting(PointListValidator.Finding::message)
+                .satisfiesExactly(
+                        message -> assertThat(message).contains("'line:L'", "no power point", "'line:L@a'"),
+                        message -> assertThat(message).contains("'load:D'", "needs a measurement type and mw_per_unit"),
+                        message -> assertThat(message).contains("no power at 2 terminal(s)"));
+    }
 
     private static PointList parseText(String text) {
         return PointListCsv.parseTable(text.getBytes(UTF_8));

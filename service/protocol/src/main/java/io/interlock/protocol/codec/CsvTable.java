@@ -3,6 +3,7 @@ package io.interlock.protocol.codec;
 import io.interlock.core.InvalidInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -26,6 +28,12 @@ import org.apache.commons.csv.CSVRecord;
  * @param ignoredColumns the cells of the header that name no known column
  */
 public record CsvTable(List<String> ignoredColumns, List<Row> rows) {
+    /** A spreadsheet may write a typographic minus, or the apostrophe that keeps a cell from being a formula. */
+    private static final Pattern DECIMAL =
+            Pattern.compile("(?:('?[-\\u2212])|\\+)?((?:\\d{0,12}[.,])?\\d{1,20}(?:[eE][+-]?\\d{1,2})?)");
+
+    private static final Pattern THOUSANDS_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 50;
     /** The index of a name that several columns have. Reading it is an error. */
@@ -63,9 +71,30 @@ public record CsvTable(List<String> ignoredColumns, List<Row> rows) {
             };
         }
 
+        /** Accepts a sign, an exponent, and a decimal point or comma. Returns NaN for other text, and throws if a separator is ambiguous. */
+        public double getDecimal(String column) {
+            Matcher number = DECIMAL.matcher(get(column));
+            if (!number.matches()) {
+                return Double.NaN;
+            }
+            if (THOUSANDS_OR_DECIMAL.matcher(number.group(2)).matches()) {
+                throw createError(
+                        "column \"" + column + "\" is \"" + get(column)
+                                + "\", expected an unambiguous number: remove a thousands separator, or append 0 to a fraction");
+            }
+            return (number.group(1) == null ? 1 : -1)
+                    * Double.parseDouble(number.group(2).replace(',', '.'));
+        }
+
         public InvalidInputException createError(String cause) {
             return new InvalidInputException("line " + lineNumber + ": " + cause);
         }
+    }
+
+    /** Returns text that {@link Row#getDecimal} accepts. */
+    public static String formatDecimal(double value) {
+        String text = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros().toPlainString();
+        return (value < 0 ? "-" : "") + (THOUSANDS_OR_DECIMAL.matcher(text).matches() ? text + "0" : text);
     }
 
     public static CsvTable parse(byte[] content, CsvColumns knownColumns) {

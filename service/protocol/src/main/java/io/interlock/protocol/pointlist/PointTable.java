@@ -5,7 +5,6 @@ import io.interlock.protocol.codec.CsvColumns;
 import io.interlock.protocol.codec.CsvTable;
 import io.interlock.protocol.codec.CsvTable.Row;
 import io.interlock.protocol.codec.FileAccess;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -32,11 +31,6 @@ public final class PointTable {
     public static final String DIRECT_EXECUTE = "direct_execute";
     private static final int MAX_FILE_BYTES = 128 << 20;
     private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
-    private static final Pattern DECIMAL = Pattern.compile("\\+?(?:\\d{0,12}[.,])?\\d{1,20}(?:[eE][+-]?\\d{1,2})?");
-    private static final Pattern THOUSANDS_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
-
-    /** A spreadsheet may write a typographic minus, or the apostrophe that keeps a cell from being a formula. */
-    private static final Pattern MINUS_SIGN = Pattern.compile("'?[-\\u2212]");
 
     private static final Pattern POWER_POINT = Pattern.compile("(line|transformer|load|source):");
 
@@ -91,7 +85,12 @@ public final class PointTable {
                 && POWER_POINT.matcher(row.get(POINT)).lookingAt()) {
             throw createCellError(row, MW_PER_UNIT, "the MW that a value of 1 stands for");
         }
-        return parseMagnitude(row, KV_PER_UNIT, row.getRequired(KV_PER_UNIT), "a positive number");
+        row.getRequired(KV_PER_UNIT);
+        double factor = row.getDecimal(KV_PER_UNIT);
+        if (!(factor > 0)) {
+            throw createCellError(row, KV_PER_UNIT, "a positive number");
+        }
+        return factor;
     }
 
     /** Returns 0 unless the row is a power point. */
@@ -106,23 +105,11 @@ public final class PointTable {
         if (!row.get(KV_PER_UNIT).isEmpty()) {
             throw createCellError(row, KV_PER_UNIT, "an empty cell, because the row has " + MW_PER_UNIT);
         }
-        Matcher sign = MINUS_SIGN.matcher(cell);
-        boolean isNegative = sign.lookingAt();
-        double magnitude = parseMagnitude(
-                row, MW_PER_UNIT, isNegative ? cell.substring(sign.end()) : cell, "a number other than 0");
-        return isNegative ? -magnitude : magnitude;
-    }
-
-    private static double parseMagnitude(Row row, String column, String text, String expected) {
-        if (THOUSANDS_OR_DECIMAL.matcher(text).matches()) {
-            throw createCellError(
-                    row, column, "an unambiguous number: remove a thousands separator, or append 0 to a fraction");
+        double factor = row.getDecimal(MW_PER_UNIT);
+        if (Double.isNaN(factor) || factor == 0) {
+            throw createCellError(row, MW_PER_UNIT, "a number other than 0");
         }
-        double value = DECIMAL.matcher(text).matches() ? Double.parseDouble(text.replace(',', '.')) : 0;
-        if (value <= 0) {
-            throw createCellError(row, column, expected);
-        }
-        return value;
+        return factor;
     }
 
     public static InvalidInputException createCellError(Row row, String column, String expected) {
@@ -131,10 +118,5 @@ public final class PointTable {
 
     public static String formatCells(Object... cells) {
         return CSVFormat.EXCEL.format(cells) + "\n";
-    }
-
-    public static String formatDecimal(double value) {
-        String text = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros().toPlainString();
-        return (value < 0 ? "-" : "") + (THOUSANDS_OR_DECIMAL.matcher(text).matches() ? text + "0" : text);
     }
 }

@@ -97,6 +97,7 @@ class ApiContractTest {
                 "get", "/v1/decisions/{decisionId}", refused.get("decisionId").asText(), "operator", "");
         callOperation("get", "/v1/stations/{station}/diagram", ENCODED_STATION, "operator", "");
         callOperation("get", "/v1/stations/{station}/coloring", ENCODED_STATION, "operator", "");
+        callOperation("get", "/v1/stations/{station}/power", ENCODED_STATION, "operator", "");
         assertThat(callOperation(
                                 "post",
                                 "/v1/element-names",

@@ -14,6 +14,7 @@ import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
+import io.interlock.generator.GridLoading;
 import io.interlock.protocol.codec.Json;
 import io.interlock.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -37,7 +38,9 @@ public final class StoredFormatGenerator {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         try (TestCluster cluster = TestCluster.start(
-                        directory, PromiseGrid.buildModel(), options -> options.withManualField(true));
+                        directory,
+                        GridLoading.addToModel(PromiseGrid.buildModel()),
+                        options -> options.withManualField(true));
                 OutputStream backup = Files.newOutputStream(directory.resolve("interlock.backup"))) {
             Administration administration = cluster.openSession("admin1").getAdministration();
             changeConfiguration(administration, cluster.openSession("admin2").getAdministration());
@@ -47,7 +50,7 @@ public final class StoredFormatGenerator {
     }
 
     private static void changeConfiguration(Administration proposer, Administration approver) {
-        byte[] model = Json.format(PromiseGrid.buildModel())
+        byte[] model = Json.format(GridLoading.addToModel(PromiseGrid.buildModel()))
                 .replace("Brook", "Brookside")
                 .getBytes(StandardCharsets.UTF_8);
         approver.approveChange(

@@ -7,6 +7,7 @@ import io.interlock.client.Session;
 import io.interlock.core.api.StationLink;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
+import io.interlock.protocol.http.StationPower;
 import io.interlock.protocol.http.StationSummary;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(
         name = "stations",
-        description = "List the stations, show one, list the ages of their links, or measure a profile.")
+        description = "List the stations, show one or its power, list the ages of their links, or measure a profile.")
 public final class StationsCommand extends ClientCommand {
     static final Table<StationSummary> STATIONS = new Table<StationSummary>()
             .addColumn("STATION", StationSummary::id)
@@ -48,6 +49,21 @@ public final class StationsCommand extends ClientCommand {
         return printReply(
                 session -> session.getStationColoring(names.getId(SearchHit.Kind.STATION, station)),
                 StationsCommand::formatStation);
+    }
+
+    @Command(name = "power", description = "List the active power of a station, from each node into its equipment.")
+    int listPower(@Parameters(paramLabel = "STATION") String station) {
+        Table<StationPower.Point> table = new Table<StationPower.Point>()
+                .addColumn("POINT", StationPower.Point::id)
+                .addColumn("QUALITY", StationPower.Point::quality)
+                .addColumn("MW", StationPower.Point::powerMw)
+                .addColumn("DEADBAND", StationPower.Point::deadbandMw);
+        return printReply(
+                session -> session.getStationPower(names.getId(SearchHit.Kind.STATION, station)),
+                power -> power.points().isEmpty()
+                        ? Stream.of("Station " + power.station()
+                                + " has no power point: the model has no ratingMw, or no equipment there.")
+                        : table.formatRows(power.points()));
     }
 
     @Command(name = "links", description = "List the age and gateways of each link.")

@@ -24,12 +24,14 @@ import java.util.function.BiConsumer;
 /** Runs the assembly steps on a source network and emits its model. */
 public final class ModelAssembler {
     private final SourceNetwork network;
+    private final LoadingOverlay loadingOverlay;
     private final ModelBuilder model = new ModelBuilder();
     private final Map<String, String> namesByNode = new HashMap<>();
     private final Map<String, Node> nodesById = new HashMap<>();
 
     private ModelAssembler(SourceNetwork network) {
         this.network = network;
+        loadingOverlay = new LoadingOverlay(network);
     }
 
     /** Afterwards each piece of equipment in {@code network} has its final role and nodes. */
@@ -95,8 +97,11 @@ public final class ModelAssembler {
                                 item.name(),
                                 node,
                                 !isCustomer,
-                                network.getLoadingData().findActivePowerMw(id),
-                                null)));
+                                loadingOverlay.correctValue(
+                                        Setting.ACTIVE_POWER_MW,
+                                        item,
+                                        network.getLoadingData().findActivePowerMw(id)),
+                                loadingOverlay.findPriority(item))));
             }
             case VOLTAGE_SENSOR -> {
                 boolean isPhaseToEarth = network.isEnabled(
@@ -109,7 +114,9 @@ public final class ModelAssembler {
     }
 
     private Branch createBranch(Equipment item, List<Node> nodes) {
-        return network.getLoadingData().createBranch(item, ensureTwoEnds(item, nodes), nodesById);
+        Branch branch = network.getLoadingData().createBranch(item, ensureTwoEnds(item, nodes), nodesById);
+        return loadingOverlay.correctBranch(
+                item, branch, nodes.stream().map(Node::station).toList());
     }
 
     private void emitSource(Equipment item, List<Node> nodes) {
@@ -144,7 +151,10 @@ public final class ModelAssembler {
                         node,
                         externalNetwork,
                         isFollowing,
-                        network.getLoadingData().findMaxPowerMw(id))));
+                        loadingOverlay.correctValue(
+                                Setting.MAX_POWER_MW,
+                                item,
+                                network.getLoadingData().findMaxPowerMw(id)))));
     }
 
     /** A converter or a shunt may have a second terminal. {@code emitter} receives an element id and a node id. */
@@ -200,7 +210,7 @@ public final class ModelAssembler {
         Node auxiliaryNode = new Node(item.id() + "#end", null, node.station(), node.nominalKv());
         List<String> ends = List.of(node.id(), auxiliaryNode.id());
         model.addNode(auxiliaryNode);
-        model.addLine(new Branch(item.id() + "#bridge", null, ends));
+        model.addLine(new Branch(item.id() + "#bridge", null, ends, 0.0, null, null));
         network.addWarning(ImportWarning.BOTH_ENDS_ON_ONE_NODE, item.id());
         return ends;
     }

@@ -136,8 +136,7 @@ final class OverlayApplier {
 
     private static int[] matchTerminals(List<String> stations, OverlayRow row) {
         return IntStream.range(0, stations.size())
-                .filter(index -> List.of("", stations.get(index)).contains(row.terminal())
-                        || row.getTerminalNumber() == index + 1)
+                .filter(index -> row.matchesTerminal(index, stations.get(index)))
                 .toArray();
     }
 

@@ -22,7 +22,12 @@ public enum Setting {
     INFEED,
     PHASE_TO_EARTH,
     ADD_EARTHING_SWITCH,
-    ADD_SENSOR;
+    ADD_SENSOR,
+    REACTANCE_OHM,
+    RATING_MW,
+    ACTIVE_POWER_MW,
+    MAX_POWER_MW,
+    PRIORITY;
 
     /** Returns the name in the file. */
     public String getName() {

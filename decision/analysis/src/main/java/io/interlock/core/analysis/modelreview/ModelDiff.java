@@ -1,10 +1,15 @@
 package io.interlock.core.analysis.modelreview;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.model.GridModel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +19,25 @@ import org.jspecify.annotations.Nullable;
  * @param findingCount the number of findings, including any that {@link #limitEntries} omitted
  * @param findings the changes that affect safety or operation, most hazardous first, then new validation findings
  */
-public record ModelDiff(int changeCount, int findingCount, List<Change> changes, List<Finding> findings) {
+public record ModelDiff(
+        int changeCount, int findingCount, List<Change> changes, List<Finding> findings, LoadChanges loadChanges) {
+    /**
+     * The loads in which only the value of {@code activePowerMw} differs, which {@code changes} omits, because each export has another
+     * operating state. A load whose power doubles, halves or changes its sign is listed anyway, unless that is by less than 1 MW.
+     *
+     * @param beforeMw the total power of those loads
+     */
+    public record LoadChanges(int count, double beforeMw, double afterMw) {
+        public String describe() {
+            return String.format(
+                    Locale.ROOT,
+                    "%d further load(s) change only their activePowerMw, in total from %.1f to %.1f MW.",
+                    count,
+                    beforeMw,
+                    afterMw);
+        }
+    }
+
     /** How an element differs. */
     public enum Kind {
         ADDED,
@@ -31,13 +54,44 @@ public record ModelDiff(int changeCount, int findingCount, List<Change> changes,
 
     /** Reviews both models, so it must not run on a thread that decides commands. */
     public static ModelDiff compareModels(GridModel before, GridModel after) {
-        List<Change> changes = ElementComparator.findChanges(before.getDefinition(), after.getDefinition());
+        Map<Boolean, List<Change>> changesByRoutine =
+                ElementComparator.findChanges(before.getDefinition(), after.getDefinition()).stream()
+                        .collect(Collectors.partitioningBy(ModelDiff::isRoutineLoadChange));
+        List<Change> changes = requireNonNull(changesByRoutine.get(false));
+        List<Change> loads = requireNonNull(changesByRoutine.get(true));
         List<Finding> findings = new ArrayList<>(ChangeReviewer.reviewChanges(before, after));
         Set<Finding> oldFindings = new HashSet<>(ModelReview.reviewModel(before).findings());
         ModelReview.reviewModel(after).findings().stream()
                 .filter(finding -> !oldFindings.contains(finding))
                 .forEach(findings::add);
-        return new ModelDiff(changes.size(), findings.size(), changes, List.copyOf(findings));
+        return new ModelDiff(
+                changes.size(),
+                findings.size(),
+                changes,
+                List.copyOf(findings),
+                new LoadChanges(
+                        loads.size(),
+                        loads.stream()
+                                .mapToDouble(load ->
+                                        parsePowerMw(load.fields().getFirst().before()))
+                                .sum(),
+                        loads.stream()
+                                .mapToDouble(load ->
+                                        parsePowerMw(load.fields().getFirst().after()))
+                                .sum()));
+    }
+
+    private static boolean isRoutineLoadChange(Change change) {
+        if (change.fields().size() != 1 || !change.fields().getFirst().field().equals("activePowerMw")) {
+            return false;
+        }
+        double beforeMw = parsePowerMw(change.fields().getFirst().before());
+        double afterMw = parsePowerMw(change.fields().getFirst().after());
+        return Math.abs(afterMw - beforeMw) < 1 || (afterMw / beforeMw > 0.5 && afterMw / beforeMw < 2);
+    }
+
+    private static double parsePowerMw(@Nullable String text) {
+        return text == null ? Double.NaN : Double.parseDouble(text);
     }
 
     /** Returns a copy with at most {@code maxCount} changes and as many findings. */
@@ -46,6 +100,7 @@ public record ModelDiff(int changeCount, int findingCount, List<Change> changes,
                 changeCount,
                 findingCount,
                 changes.stream().limit(maxCount).toList(),
-                findings.stream().limit(maxCount).toList());
+                findings.stream().limit(maxCount).toList(),
+                loadChanges);
     }
 }

@@ -9,6 +9,8 @@ import io.interlock.core.analysis.modelreview.ModelDiff.Change;
 import io.interlock.core.analysis.modelreview.ModelDiff.FieldChange;
 import io.interlock.core.analysis.modelreview.ModelDiff.Kind;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelBuilder;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,10 +38,30 @@ class ModelReviewTest {
     }
 
     @Test
+    void countsRoutineChangesOfLoadsAndListsLargeOnes() {
+        ModelDiff diff = ModelDiff.compareModels(
+                createLoads(10.0, 0.1, 10.0, null, 5.0), createLoads(12.0, 0.9, 10_000.0, 3.0, 5.0));
+
+        assertThat(diff.changes()).extracting(ModelDiff.Change::id).containsExactly("D2", "D3");
+        assertThat(diff.loadChanges().describe())
+                .isEqualTo("2 further load(s) change only their activePowerMw, in total from 10.1 to 12.9 MW.");
+    }
+
+    private static GridModel createLoads(Double... powersMw) {
+        ModelBuilder model = new ModelBuilder();
+        model.addStation(new ModelDefinition.Station("A", null));
+        model.addNode(new ModelDefinition.Node("a", null, "A", 33));
+        for (int index = 0; index < powersMw.length; index++) {
+            model.addLoad(new ModelDefinition.Load("D" + index, null, "a", false, powersMw[index], null));
+        }
+        return GridModel.compile(model.build());
+    }
+
+    @Test
     void ignoresOrderOfLineEnds() {
         assertThat(compareNetworks(
                         createConnectedNetwork(), createNetworkWithGap().addLine("L", "c", "b")))
-                .isEqualTo(new ModelDiff(0, 0, List.of(), List.of()));
+                .isEqualTo(new ModelDiff(0, 0, List.of(), List.of(), new ModelDiff.LoadChanges(0, 0, 0)));
     }
 
     @Test
@@ -50,7 +72,7 @@ class ModelReviewTest {
                 .extracting(Finding::code)
                 .containsExactly("CONNECTION_REMOVED", "LOAD_WITHOUT_SOURCE");
         assertThat(diff.limitEntries(1))
-                .isEqualTo(new ModelDiff(1, 2, diff.changes(), diff.findings().subList(0, 1)));
+                .isEqualTo(new ModelDiff(1, 2, diff.changes(), diff.findings().subList(0, 1), diff.loadChanges()));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.LastKnownView;
 import io.interlock.console.view.ModelSearch;
+import io.interlock.console.view.PowerView;
 import io.interlock.console.view.StationView;
 import io.interlock.core.api.LastKnownState;
 import io.interlock.core.api.StationLink;
@@ -19,6 +20,7 @@ import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
+import io.interlock.protocol.http.StationPower;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.server.http.events.EventHub;
@@ -56,6 +58,12 @@ final class GridRoutes {
                                 exchange -> context.readState(
                                         exchange,
                                         state -> StationView.describeStation(state, exchange.getParameter("station")))),
+                Route.define(GET, "/v1/stations/{station}/power", "Get the active power at a station's terminals")
+                        .replyWith(
+                                StationPower.class,
+                                exchange -> context.readState(
+                                        exchange,
+                                        state -> PowerView.describeStation(state, exchange.getParameter("station")))),
                 Route.define(
                                 GET,
                                 "/v1/stations/{station}/diagram",
