@@ -61,7 +61,10 @@ class ImportedModelsTest {
                     element -> merged.withArrayProperty(list).add(prefixIds((ObjectNode) element, name + "/"))));
         }
         model = Json.read(Json.write(merged), ModelDefinition.class);
-        cluster = TestCluster.start(directory, model);
+        // These exports have placeholder limits, which their own operating state exceeds up to six times.
+        Path rulesFile = Files.writeString(
+                directory.resolve("rules.json"), "{\"modes\": {\"BRANCH_OVERLOAD\": \"DO_NOT_CHECK\"}}");
+        cluster = TestCluster.start(directory, model, options -> options.withRules(rulesFile));
         cluster.updateField("/settings", "{'travelTimePercent': 0}");
     }
 
