@@ -103,6 +103,7 @@ One file for each design decision, with the options that were tried, and one for
 
 - [Where the time goes](time-breakdown.md)
 - [Baseline](baseline.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [The request trace](request-trace.md)
 - [A benchmark that looks like a storm](restoration-storm.md)
 - [Latency of the proof kernel in a cluster](storm-latency.md)
