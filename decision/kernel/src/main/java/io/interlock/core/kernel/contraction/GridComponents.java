@@ -54,7 +54,7 @@ final class GridComponents {
             int node = stations.nodeByPort[port];
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                 if (StationContractor.isBranch(model, model.getNodeStation(node), edge)) {
-                    UnionFind.joinSets(roots, port, portByNode.get(adjacency.getTarget(edge)));
+                    ParentArrays.joinSets(roots, port, portByNode.get(adjacency.getTarget(edge)));
                 }
             }
         }
@@ -70,7 +70,7 @@ final class GridComponents {
         records.clear();
         for (int port = 0; port < roots.length; port++) {
             if (stations.leaderByPort[port] != port) {
-                UnionFind.joinSets(roots, port, stations.leaderByPort[port]);
+                ParentArrays.joinSets(roots, port, stations.leaderByPort[port]);
             }
         }
         for (int port = 0; port < roots.length; port++) {

@@ -55,7 +55,7 @@ final class SilentAreas {
         }
         for (int port = 0; port < stationByPort.length; port++) {
             if (!isExactByRoot[components.getRoot(port)]) {
-                UnionFind.joinSets(areaByStation, stationByPort[port], stationByPort[components.getRoot(port)]);
+                ParentArrays.joinSets(areaByStation, stationByPort[port], stationByPort[components.getRoot(port)]);
             }
         }
         for (int station = 0; station < areaByStation.length; station++) {

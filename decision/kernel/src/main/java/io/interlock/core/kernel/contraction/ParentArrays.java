@@ -1,8 +1,8 @@
 package io.interlock.core.kernel.contraction;
 
 /** Disjoint sets in an array of parents. No parent is higher than its child, so the root of a set is its lowest element. */
-final class UnionFind {
-    private UnionFind() {}
+final class ParentArrays {
+    private ParentArrays() {}
 
     static void joinSets(int[] parents, int element, int otherElement) {
         int root = findRoot(parents, element);
