@@ -59,6 +59,8 @@ class OverloadTest {
     @BeforeEach
     void waitUntilReady() {
         group.waitUntil("ready replicas", group::areAllReady);
+        // A new leader sheds later.
+        world.runFor(MILLISECONDS.toNanos(2_000));
         leader = group.getLeader();
         group.addObserver(new LogObserver() {
             @Override
@@ -82,6 +84,18 @@ class OverloadTest {
         assertThat(awaitFailures(closings))
                 .hasSizeBetween(195, 205)
                 .containsOnly("OVERLOADED: The request waited more than 200 ms at the leader");
+    }
+
+    @Test
+    void servesTheBacklogOfATakeoverForOneSecond() {
+        group.awaitResult(leader.getService().transferLeadership(null));
+        world.runFor(MILLISECONDS.toNanos(300));
+        leader = group.getLeader();
+        leader.setDecisionDurationMs(1);
+
+        assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 1_200)))
+                .hasSizeBetween(150, 205)
+                .containsOnly("OVERLOADED: The request waited more than 1000 ms at the leader");
     }
 
     @Test

@@ -15,7 +15,15 @@ public final class QueueDelayLimit {
 
     private static final long MAX_BURST_DURATION_MS = 1_000;
 
+    /** The backlog of a takeover ends by itself. A request that was shed from it would only return at the end of the queue. */
+    private static final long TAKEOVER_DURATION_MS = 2_000;
+
+    private final long takeoverEndMs;
     private long backlogStartMs;
+
+    public QueueDelayLimit(long termStartMs) {
+        takeoverEndMs = termStartMs + TAKEOVER_DURATION_MS;
+    }
 
     /** Reports that a request arrives at an empty queue. */
     public void startBacklog(long nowMs) {
@@ -23,7 +31,10 @@ public final class QueueDelayLimit {
     }
 
     public long getLimitMs(RequestPriority priority, long nowMs) {
-        boolean isOverloaded = nowMs - backlogStartMs > MAX_BURST_DURATION_MS;
+        if (nowMs < takeoverEndMs) {
+            return URGENT_DELAY_MS;
+        }
+        boolean isOverloaded = nowMs - Math.max(backlogStartMs, takeoverEndMs) > MAX_BURST_DURATION_MS;
         return switch (priority) {
             case NORMAL -> isOverloaded ? OVERLOAD_DELAY_MS : BURST_DELAY_MS;
             case OPENING -> isOverloaded ? BURST_DELAY_MS : URGENT_DELAY_MS;

@@ -73,7 +73,7 @@ public final class Sequencer {
     private final ContextPool contexts;
     private final CheckScheduler checks;
     private final AtomicBoolean isPassRequested = new AtomicBoolean();
-    private final QueueDelayLimit delayLimit = new QueueDelayLimit();
+    private final QueueDelayLimit delayLimit;
 
     private BiConsumer<Request, Runnable> requestGate = (request, admission) -> admission.run();
     private long telemetryNsSincePass;
@@ -90,6 +90,7 @@ public final class Sequencer {
         contexts = workers.getContexts();
         speculative = new SpeculativeState(context, contexts.takeContext(), clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
+        delayLimit = new QueueDelayLimit(speculative.readLogTimeMs());
         checks = new CheckScheduler(context, workers, speculative, new CheckHandler());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
