@@ -27,6 +27,15 @@ So `testing/client-check` adds these, in Python, with no code from the service o
 | A farm without a sensor may run for 3 s | `GRID_FOLLOWING` | After a trip, the close of its breaker is refused |
 | A withdrawn switch is not closed | `WITHDRAWALS` | Its close is refused while it has truly stayed open |
 | Concurrent checks admit no write skew | `WRITE_SKEW` | A breaker's close and its disconnector's opening, sent at once to random replicas, never both have a permit |
+| A mark of a source survives failures, and every replica shows it | `SOURCE_MARKS` | Reads on all replicas, also of marks from before a fault |
+| A known power is at most 2 s old | `TRUE_POWER` | The flows that follow from the true contacts, with 0.3 s for the simulator |
+| A change of power voids no permit | `POWER_KEEPS_PERMITS` | Dispatches after such a change. A gap voids one too, so the row fails only if all of an island's probes are voided |
+| A close that overloads a line is refused | `OVERLOADS` | Requests and dispatches, half of those as soon as another breaker reads closed |
+| Two permits do not together overload a line | `JOINT_OVERLOADS` | Two of three openings and two closes, sent at once. An opening with the note "loading was not checked" is no case |
+| Loading causes no preemption or conflict | `LOADING_CONFLICTS` | The same races |
+| An override covers its branches at any loading, and no other | `OVERRIDE_BRANCHES` | The load rises, or another line takes over, between the approval and the use |
+
+The last six run on twelve added islands of three parallel lines, spread over the three protocols. The client knows their flows without a solver, and moves their breakers through the simulator.
 
 After each run, one value of the real record is corrupted for each row, such as a version, an outcome or a lost event. A row that does not report it fails the run.
 That found one row without a case: `WITHDRAWALS` demanded an open breaker from 2 s before the withdrawal, which preceded the trip.
@@ -95,6 +104,15 @@ The same eight hosts answer them, with 2 cores for the voter. The run was on a78
 - **Events.** All 18 openings at fresh DNP3 stations between 65 and 79 are in the journal. About 20 are missing from 174 to 199, when their owner had no power and no leader could replace it: [trips-lost-without-owner](bugs/trips-lost-without-owner.md).
 - **Records.** `TRIP_RECORDS` failed twice and `COMMAND_RECORDS` 115 times; see the findings. The ten that the report prints are at RTUs that operate on the select, as are 350 of the 386 DNP3 movements with a `commandInDoubt`.
 - **Time.** Outside the outages, 133 of 47,445 answers took over 250 ms; the median was 27 ms and the p99 169. Three decisions were undecided.
+
+### With loading, on the last commit
+
+**Questions.** The runs above preceded the last changes of the kernel, the field path and the sequencer, and all of loading. Twelve shared cores cannot carry five replicas with loading on.
+
+1. Do the promises on permits, reads and durability still hold on the last commit, at the full size, through leader faults, power losses and lost sites?
+2. Does a power measurement or a source's mark survive or outlive those faults wrongly, and does `BRANCH_OVERLOAD` hold for commands together meanwhile?
+
+The same eight hosts are the smallest cluster for that.
 
 ## On one machine
 

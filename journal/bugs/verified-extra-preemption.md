@@ -32,7 +32,8 @@ They call the evaluator, so a pending command is only a permit that comes and go
 | Random, up to 42 nodes. The oracle judged 86,062, and found no missed conflict | 4df17610 | 99,102 | 2,182 | 0 |
 | Generated, 20 and 100 stations, with silent stations, trips, holds and up to 800 permits | 4df17610 | 342,745 | 4,271 | 0 |
 | 200 stations, with a mass silence, overridden permits and synchronizing closes | 4df17610 | 45,678 | 541 | 0 |
-| 150 to 300 stations, with a mass silence | The second draft | 190,354 | 2,286 | 0 |
+| 150 to 1,500 stations, with a mass silence | The second draft | 256,694 | 2,916 | 0 |
+| 30 stations, with a mass silence. One follower searched only single nodes | 46f0424e | 51,105 | 529 | 0 |
 
 Two mutants of the index, one that ignores changes and one that ignores the commanded device, gave 23 and 86 missed conflicts and 18 and 7 mismatches in 600 small networks.
 
