@@ -1,5 +1,6 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.state.order.RestrictedSwitches;
 import static io.interlock.core.api.TagKind.DO_NOT_OPERATE;
 import static io.interlock.core.api.TagKind.PORTABLE_EARTH;
 import static io.interlock.core.kernel.network.Feature.HOLD;
@@ -35,6 +36,8 @@ public final class Restrictions {
     private final GridModel model;
     private final BitSet checkedStations = new BitSet();
     private final BitSet silentStations = new BitSet();
+    private final BitSet checkedSwitches = new BitSet();
+    private final BitSet unreleasedSwitches = new BitSet();
 
     Restrictions(InterlockState state, Study study) {
         this.state = state;
@@ -56,7 +59,7 @@ public final class Restrictions {
 
     /** Returns whether {@code device} has a known position and no tag. */
     public boolean isOperable(int device) {
-        return !graph.isUnknown(device) && getDeviceTags(device).isEmpty();
+        return !graph.isUnknown(device) && !graph.isTagged(device);
     }
 
     public boolean hasOutstandingPermit(int device) {
@@ -109,8 +112,14 @@ public final class Restrictions {
 
     /** Returns whether an operator must release the open {@code device} before a supply plan closes it. */
     public boolean needsRelease(int device) {
-        OpenSwitch opening = findOpening(device);
-        return opening != null && opening.releasedBy() == null;
+        if (!checkedSwitches.get(device)) {
+            checkedSwitches.set(device);
+            OpenSwitch opening = state.findOpenSwitch(device);
+            if (opening != null && opening.releasedBy() == null) {
+                unreleasedSwitches.set(device);
+            }
+        }
+        return unreleasedSwitches.get(device) && !study.hasMoved(device);
     }
 
     public boolean isReleased(int device) {
@@ -121,6 +130,12 @@ public final class Restrictions {
     public boolean isTripped(int device) {
         OpenSwitch opening = state.findOpenSwitch(device);
         return opening != null && opening.isUnreleasedTrip();
+    }
+
+    /** Returns the switches for which {@link #isTrippedOrWithdrawn}, in ascending order. */
+    public int[] listTrippedOrWithdrawn() {
+        return RestrictedSwitches.amongWithdrawalsAndTrips(state, 0, this::isTrippedOrWithdrawn).candidates().get()
+                .filter(this::isTrippedOrWithdrawn).sorted().distinct().toArray();
     }
 
     /** Returns whether {@code device} has an unreleased trip or a withdrawal, whatever its present reading. */

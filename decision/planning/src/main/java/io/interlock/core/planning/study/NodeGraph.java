@@ -1,5 +1,8 @@
 package io.interlock.core.planning.study;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import io.interlock.core.model.ModelMemo;
 import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Action;
@@ -25,7 +28,10 @@ public final class NodeGraph {
     /** A bay is a chain, so a node with this many closed switches joins circuits. */
     private static final int MIN_JUNCTION_DEGREE = 3;
 
+    private static final ModelMemo<NormalState> NORMAL_STATES = new ModelMemo<>(NormalState::new);
+
     private final GridModel model;
+    private final NormalState normalState;
     private final Adjacency adjacency;
     private final TopologyState topology;
     private final ArrayDeque<IndexSet> spareSets = new ArrayDeque<>();
@@ -33,9 +39,22 @@ public final class NodeGraph {
     private BitSet possiblySupplied = new BitSet();
     private long possiblySuppliedChangeCount = -1;
 
+    /** Reading the definitions of the switches would cost a cache miss for each. */
+    private static final class NormalState {
+        final BitSet closedSwitches = new BitSet();
+        volatile @Nullable BitSet suppliedNodes;
+
+        NormalState(GridModel model) {
+            IntStream.range(0, model.getSwitchCount())
+                    .filter(device -> model.getSwitch(device).normalPosition() == Position.CLOSED)
+                    .forEach(closedSwitches::set);
+        }
+    }
+
     NodeGraph(TopologyState topology) {
         this.topology = topology;
         model = topology.getModel();
+        normalState = NORMAL_STATES.getValue(model);
         adjacency = model.getAdjacency();
     }
 
@@ -82,7 +101,20 @@ public final class NodeGraph {
     }
 
     public boolean isNormallyClosed(int device) {
-        return model.getSwitch(device).normalPosition() == Position.CLOSED;
+        return normalState.closedSwitches.get(device);
+    }
+
+    public boolean isNormallySupplied(int node) {
+        BitSet nodes = normalState.suppliedNodes;
+        if (nodes == null) {
+            nodes = markRegion(getSourceNodes(), this::isNormallyClosed);
+            normalState.suppliedNodes = nodes;
+        }
+        return nodes.get(node);
+    }
+
+    public boolean isTagged(int device) {
+        return topology.isTagged(device);
     }
 
     public boolean isLoadBreaking(int device) {
@@ -111,7 +143,8 @@ public final class NodeGraph {
 
     /** Returns the one or two nodes of {@code point}. */
     public IntStream getTerminals(int point) {
-        return IntStream.of(model.getNode1(point), model.getNode2(point)).filter(node -> node != IdIndex.ABSENT);
+        int node2 = model.getNode2(point);
+        return node2 == IdIndex.ABSENT ? IntStream.of(model.getNode1(point)) : IntStream.of(model.getNode1(point), node2);
     }
 
     public int getOtherTerminal(int device, int node) {
@@ -128,15 +161,32 @@ public final class NodeGraph {
         return getEdges(node).filter(edge -> adjacency.getKind(edge).isSwitch()).map(adjacency::getElement);
     }
 
+    /** As {@code getSwitches(node).anyMatch(predicate)}, without a stream. */
+    public boolean hasSwitch(int node, IntPredicate predicate) {
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            if (adjacency.getKind(edge).isSwitch() && predicate.test(adjacency.getElement(edge))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public IntStream getEarthingSwitches(int node) {
         return model.getShuntPoints(node).intStream().filter(model::isSwitch);
     }
 
     /** Returns the switches with exactly one terminal in {@code nodes}. */
     public IntStream getBoundary(IntSet nodes) {
-        return nodes.intStream()
-                .flatMap(node -> getSwitches(node).filter(device -> !nodes.contains(getOtherTerminal(device, node))))
-                .sorted();
+        IntArrayList devices = new IntArrayList();
+        nodes.forEach(node -> {
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (adjacency.getKind(edge).isSwitch() && !nodes.contains(adjacency.getTarget(edge))) {
+                    devices.add(adjacency.getElement(edge));
+                }
+            }
+        });
+        Arrays.sort(devices.elements(), 0, devices.size());
+        return Arrays.stream(devices.elements(), 0, devices.size());
     }
 
     /** Returns the load-breaking devices that {@code nodes} reach first through closed disconnectors. */

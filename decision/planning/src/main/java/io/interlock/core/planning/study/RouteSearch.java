@@ -1,5 +1,8 @@
 package io.interlock.core.planning.study;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.ArrayDeque;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
@@ -17,7 +20,9 @@ import java.util.stream.IntStream;
 public final class RouteSearch {
     public static final long IMPASSABLE = -1;
 
-    /** Free edges go first, so all nodes that they join share the route into them. */
+    private static final int PAGE_BITS = 8;
+    private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+
     private static final Comparator<QueueEntry> QUEUE_ORDER =
             (first, second) -> first.hop().cost() != second.hop().cost()
                     ? Long.compare(first.hop().cost(), second.hop().cost())
@@ -25,7 +30,9 @@ public final class RouteSearch {
                             ? Long.compare(first.edgeCost(), second.edgeCost())
                             : Integer.compare(first.sequence(), second.sequence());
 
-    private final Int2ObjectMap<Hop> hops = new Int2ObjectOpenHashMap<>();
+    /** The hop to each reached node. Pages suit both a local search and one of the whole grid. */
+    private final Hop[][] hopPages;
+
     private int target = IdIndex.ABSENT;
 
     /** The cost function of a search. */
@@ -50,27 +57,33 @@ public final class RouteSearch {
     /** Searches from {@code startNodes} until a node {@code isTarget}, or none is left. */
     public RouteSearch(GridModel model, IntStream startNodes, EdgeCost costs, IntPredicate isTarget) {
         Adjacency adjacency = model.getAdjacency();
+        hopPages = new Hop[(model.getNodes().size() >> PAGE_BITS) + 1][];
         PriorityQueue<QueueEntry> queue = new PriorityQueue<>(QUEUE_ORDER);
-        startNodes.forEach(node -> queue.add(new QueueEntry(new Hop(IdIndex.ABSENT, node, node, 0), 0, queue.size())));
-        int sequence = queue.size();
-        while (!queue.isEmpty()) {
-            Hop hop = queue.remove().hop();
+        // Free edges go first, so all nodes that they join share the route into them.
+        ArrayDeque<Hop> freeHops = new ArrayDeque<>();
+        startNodes.forEach(node -> freeHops.add(new Hop(IdIndex.ABSENT, node, node, 0)));
+        int sequence = 0;
+        while (!freeHops.isEmpty() || !queue.isEmpty()) {
+            Hop hop = freeHops.isEmpty() ? queue.remove().hop() : freeHops.remove();
             int node = hop.toNode();
-            if (hops.putIfAbsent(node, hop) != null) {
+            if (isReached(node)) {
                 continue;
             }
+            storeHop(hop);
             if (isTarget.test(node)) {
                 target = node;
                 return;
             }
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                 int next = adjacency.getTarget(edge);
-                if (adjacency.getKind(edge) == EdgeKind.EXTERNAL || hops.containsKey(next)) {
+                if (adjacency.getKind(edge) == EdgeKind.EXTERNAL || isReached(next)) {
                     continue;
                 }
                 int device = adjacency.getKind(edge).isSwitch() ? adjacency.getElement(edge) : IdIndex.ABSENT;
                 long cost = costs.getCost(device, node, next);
-                if (cost != IMPASSABLE) {
+                if (cost == 0) {
+                    freeHops.add(new Hop(device, node, next, hop.cost()));
+                } else if (cost != IMPASSABLE) {
                     queue.add(new QueueEntry(new Hop(device, node, next, hop.cost() + cost), cost, sequence++));
                 }
             }
@@ -78,12 +91,12 @@ public final class RouteSearch {
     }
 
     public boolean isReached(int node) {
-        return hops.containsKey(node);
+        return findHop(node) != null;
     }
 
     /** Returns the cost of the route to {@code node}, which must be reached. */
     public long getCost(int node) {
-        return hops.get(node).cost();
+        return Objects.requireNonNull(findHop(node)).cost();
     }
 
     /** Returns the cost of the route to the target, or {@link Long#MAX_VALUE} if no target was reached. */
@@ -93,15 +106,29 @@ public final class RouteSearch {
 
     /** Returns the switches of the route to the target; none if no target was reached. */
     public IntStream getSwitchesToTarget() {
-        return getRoute(target).stream().filter(Hop::isSwitch).mapToInt(Hop::device);
+        return target == IdIndex.ABSENT ? IntStream.empty() : getRoute(target).stream().filter(Hop::isSwitch).mapToInt(Hop::device);
     }
 
     /** Returns the route from a start node to {@code node}; empty if it is a start node or was not reached. */
     public List<Hop> getRoute(int node) {
         List<Hop> route = new ArrayList<>();
-        for (Hop hop = hops.get(node); hop != null && hop.fromNode() != hop.toNode(); hop = hops.get(hop.fromNode())) {
+        for (Hop hop = findHop(node); hop != null && hop.fromNode() != hop.toNode(); hop = findHop(hop.fromNode())) {
             route.add(hop);
         }
         return route.reversed();
+    }
+
+    private @Nullable Hop findHop(int node) {
+        Hop[] page = hopPages[node >> PAGE_BITS];
+        return page == null ? null : page[node & PAGE_MASK];
+    }
+
+    private void storeHop(Hop hop) {
+        Hop[] page = hopPages[hop.toNode() >> PAGE_BITS];
+        if (page == null) {
+            page = new Hop[PAGE_MASK + 1];
+            hopPages[hop.toNode() >> PAGE_BITS] = page;
+        }
+        page[hop.toNode() & PAGE_MASK] = hop;
     }
 }

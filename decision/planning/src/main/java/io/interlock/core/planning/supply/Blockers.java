@@ -54,9 +54,7 @@ public final class Blockers {
 
     /** Blocks each line, transformer and feeder next to an unreleased trip or a withdrawal, so that no other breaker energizes it. */
     void blockTrippedEquipment() {
-        for (int breaker : IntStream.range(0, model.getSwitchCount())
-                .filter(restrictions::isTrippedOrWithdrawn)
-                .toArray()) {
+        for (int breaker : restrictions.listTrippedOrWithdrawn()) {
             blockNodes(plan.getStudy().getCircuits().findProtectedTerminals(breaker), describeOpening(breaker));
         }
     }

@@ -44,7 +44,6 @@ final class Energizer {
     /** The nodes of sources that supply no load, now or in the normal state: plants that are off. */
     private final BitSet idleSourceNodes;
 
-    private final BitSet normallySuppliedNodes;
 
     Energizer(PlanBuilder plan, Blockers blockers, PickUpLimiter limiter) {
         this.limiter = limiter;
@@ -55,7 +54,6 @@ final class Energizer {
         sectionalizer = new Sectionalizer(plan, blockers, routeNodes::get);
         relief = new UnknownSwitchRelief(plan, blockers, routeNodes::get);
         sourceRelief = new FollowingSourceRelief(plan, blockers, routeNodes::get);
-        normallySuppliedNodes = graph.markRegion(graph.getSourceNodes(), graph::isNormallyClosed);
         idleSourceNodes = study.copyEnergizedNodes();
         idleSourceNodes.andNot(graph.markRegion(
                 graph.getNodes()
@@ -63,9 +61,6 @@ final class Energizer {
                 device -> graph.isNormallyClosed(device) || graph.isClosed(device)));
     }
 
-    boolean isNormallySupplied(int node) {
-        return normallySuppliedNodes.get(node);
-    }
 
     /** Returns the cost of leading a route through {@code device} if nothing blocks it. */
     long getClosingCost(int device) {
@@ -78,7 +73,7 @@ final class Energizer {
         // These are ties. Any other normally open disconnector isolates equipment that is out of service.
         return graph.isLoadBreaking(device)
                         || isSecondSelector(device)
-                        || graph.getTerminals(device).allMatch(this::isNormallySupplied)
+                        || graph.getTerminals(device).allMatch(graph::isNormallySupplied)
                 ? NORMALLY_OPEN_COST
                 : RouteSearch.IMPASSABLE;
     }
@@ -191,7 +186,7 @@ final class Energizer {
             devices = sectionalizer
                     .collectArea(node)
                     .intStream()
-                    .filter(other -> !uncertainNodes.get(other))
+                    .filter(other -> !uncertainNodes.get(other) && graph.hasSwitch(other, graph::isUnknown))
                     .flatMap(graph::getSwitches)
                     .filter(graph::isUnknown)
                     .filter(relieved::add)

@@ -97,7 +97,7 @@ public final class SupplyPlanner {
 
     /** A load that is dead in the normal state is supplied only if the request names it. */
     private boolean isTarget(int node) {
-        return request.load() != null || energizer.isNormallySupplied(node);
+        return request.load() != null || graph.isNormallySupplied(node);
     }
 
     private List<IntList> listStages() {
