@@ -71,7 +71,7 @@ export function createConclusion({ safe, executable, steps, risks }) {
       "p",
       { class: "study" },
       safe ? createBadge("SAFE") : verdict,
-      createElement("small", {}, " · The check covers topology, not loading or stability."),
+      createElement("small", {}, " · The check covers topology and measured loading, not stability."),
     ),
     !executable && createRefusedStep(steps.at(-1)),
     overridden.map(createRefusedStep),

@@ -108,13 +108,23 @@ public final class DcLoadFlow {
         return present.getFlowMw(network.pointTerminals[point]);
     }
 
-    public FlowCase solveScenario(Scenario scenario) {
+    /** Returns the flows as if the further loads of {@code scenario} had been measured too. It ignores the rest of {@code scenario}. */
+    public DcLoadFlow addLoads(Scenario scenario) {
+        FlowChange change = solveChange(List.of(), getFurtherLoadsMw(scenario));
+        return new DcLoadFlow(state, readings, snapshot, change::getChangedMeasurementMw);
+    }
+
+    private Int2DoubleMap getFurtherLoadsMw(Scenario scenario) {
         Int2DoubleMap furtherLoadsMw = new Int2DoubleOpenHashMap();
         scenario.furtherLoadsMw
                 .int2DoubleEntrySet()
                 .forEach(
                         entry -> furtherLoadsMw.put(network.pointTerminals[entry.getIntKey()], entry.getDoubleValue()));
-        return new FlowCase(this, scenario.copy(), solveChange(listPartitions(scenario), furtherLoadsMw));
+        return furtherLoadsMw;
+    }
+
+    public FlowCase solveScenario(Scenario scenario) {
+        return new FlowCase(this, scenario.copy(), solveChange(listPartitions(scenario), getFurtherLoadsMw(scenario)));
     }
 
     /** Returns the partitions that {@code scenario} changes. */

@@ -32,7 +32,8 @@ public final class PlanBuilder {
             ReasonCode.LOAD_INTERRUPTION,
             ReasonCode.NETWORK_SPLIT,
             ReasonCode.DISCONNECTOR_CHARGING,
-            ReasonCode.EARTH_BOUNDARY_LOAD);
+            ReasonCode.EARTH_BOUNDARY_LOAD,
+            ReasonCode.BRANCH_OVERLOAD);
 
     private final Study study;
     private final NodeGraph graph;

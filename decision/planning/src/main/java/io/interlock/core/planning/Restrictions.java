@@ -1,6 +1,5 @@
 package io.interlock.core.planning;
 
-import io.interlock.core.state.order.RestrictedSwitches;
 import static io.interlock.core.api.TagKind.DO_NOT_OPERATE;
 import static io.interlock.core.api.TagKind.PORTABLE_EARTH;
 import static io.interlock.core.kernel.network.Feature.HOLD;
@@ -17,6 +16,7 @@ import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.order.OrderRules;
+import io.interlock.core.state.order.RestrictedSwitches;
 import io.interlock.core.state.table.TagTable;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -134,8 +134,13 @@ public final class Restrictions {
 
     /** Returns the switches for which {@link #isTrippedOrWithdrawn}, in ascending order. */
     public int[] listTrippedOrWithdrawn() {
-        return RestrictedSwitches.amongWithdrawalsAndTrips(state, 0, this::isTrippedOrWithdrawn).candidates().get()
-                .filter(this::isTrippedOrWithdrawn).sorted().distinct().toArray();
+        return RestrictedSwitches.amongWithdrawalsAndTrips(state, 0, this::isTrippedOrWithdrawn)
+                .candidates()
+                .get()
+                .filter(this::isTrippedOrWithdrawn)
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     /** Returns whether {@code device} has an unreleased trip or a withdrawal, whatever its present reading. */

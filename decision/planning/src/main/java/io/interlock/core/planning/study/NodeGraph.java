@@ -1,8 +1,5 @@
 package io.interlock.core.planning.study;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import io.interlock.core.model.ModelMemo;
 import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Action;
@@ -10,6 +7,7 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelMemo;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.ComponentLabels;
@@ -19,9 +17,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The graph queries of studies and plans. */
 public final class NodeGraph {
@@ -144,7 +144,9 @@ public final class NodeGraph {
     /** Returns the one or two nodes of {@code point}. */
     public IntStream getTerminals(int point) {
         int node2 = model.getNode2(point);
-        return node2 == IdIndex.ABSENT ? IntStream.of(model.getNode1(point)) : IntStream.of(model.getNode1(point), node2);
+        return node2 == IdIndex.ABSENT
+                ? IntStream.of(model.getNode1(point))
+                : IntStream.of(model.getNode1(point), node2);
     }
 
     public int getOtherTerminal(int device, int node) {

@@ -1,20 +1,18 @@
 package io.interlock.core.planning.study;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.ArrayDeque;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The cheapest routes from a set of nodes, by Dijkstra's algorithm. */
 public final class RouteSearch {
@@ -106,7 +104,9 @@ public final class RouteSearch {
 
     /** Returns the switches of the route to the target; none if no target was reached. */
     public IntStream getSwitchesToTarget() {
-        return target == IdIndex.ABSENT ? IntStream.empty() : getRoute(target).stream().filter(Hop::isSwitch).mapToInt(Hop::device);
+        return target == IdIndex.ABSENT
+                ? IntStream.empty()
+                : getRoute(target).stream().filter(Hop::isSwitch).mapToInt(Hop::device);
     }
 
     /** Returns the route from a start node to {@code node}; empty if it is a start node or was not reached. */

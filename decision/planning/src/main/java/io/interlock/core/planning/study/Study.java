@@ -9,8 +9,11 @@ import io.interlock.core.api.Reason;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.loading.DcLoadFlow;
+import io.interlock.core.loading.Scenario;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.PowerReadings;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.order.CircuitSearch;
@@ -21,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,11 @@ public final class Study {
     /** The alternatives of a plan, and its minimization, reach the same readings many times. */
     private final Map<Check, List<Reason>> reasonsByCheck = new HashMap<>();
 
+    private boolean checksLoading;
+
+    /** The flows for the positions at their last use, or null. */
+    private @Nullable DcLoadFlow flows;
+
     private record Check(long readingsHash, Command command) {}
 
     public Study(InterlockState state) {
@@ -51,6 +60,7 @@ public final class Study {
         this.topology = topology;
         this.state = state;
         checker = new SafetyChecker(state, topology, /* checksReleases= */ false, state.getLogTimeMs(), null, null);
+        checksLoading = state.getPowerReadings().isConfigured();
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);
         voltages = new VoltageFollower(graph, undoLog);
@@ -59,6 +69,10 @@ public final class Study {
 
     public CircuitSearch getCircuits() {
         return circuits;
+    }
+
+    public PowerReadings getPowerReadings() {
+        return state.getPowerReadings();
     }
 
     public NodeGraph getGraph() {
@@ -73,10 +87,41 @@ public final class Study {
     public List<Reason> checkCommand(Command command) {
         return reasonsByCheck.computeIfAbsent(
                 new Check(undoLog.getReadingsHash(), command),
-                check -> checker.checkCommand(command).reasons());
+                check -> addOverloads(command, checker.checkCommand(command).reasons()));
     }
 
-    /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. */
+    /** As in a decision, a locked refusal needs no load flow. */
+    private List<Reason> addOverloads(Command command, List<Reason> reasons) {
+        if (!checksLoading || !reasons.stream().allMatch(Reason::allowsOverride)) {
+            return reasons;
+        }
+        List<Reason> overloads =
+                checker.checkLoading(command, this::computeFlows).reasons();
+        return Reason.sortByPrecedence(
+                Stream.concat(reasons.stream(), overloads.stream()).toList());
+    }
+
+    /** Checks BRANCH_OVERLOAD with estimated flows even if no station measures power, where a decision does not check it. */
+    public void enableEstimatedLoading() {
+        reasonsByCheck.clear();
+        checksLoading = DcLoadFlow.hasRatings(graph.getModel());
+    }
+
+    /** Adds the further loads of {@code scenario} to the flows, until a rollback. */
+    public void addLoads(Scenario scenario) {
+        DcLoadFlow previous = computeFlows();
+        flows = previous.addLoads(scenario);
+        undoLog.addAction(() -> flows = previous);
+    }
+
+    /** Returns the flows for the studied positions, which are valid until the next command or rollback. The model must have ratings. */
+    public DcLoadFlow computeFlows() {
+        DcLoadFlow previous = flows != null ? flows : DcLoadFlow.of(state.getTopology(), state.getPowerReadings());
+        flows = previous.followState(topology);
+        return flows;
+    }
+
+    /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. The study must have no command yet. */
     public List<Reason> checkCommandWithReleases(Command command) {
         return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null, null)
                 .checkCommand(command)

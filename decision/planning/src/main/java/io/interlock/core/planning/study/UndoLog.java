@@ -44,6 +44,10 @@ final class UndoLog {
         undoActions.add(flip);
     }
 
+    void addAction(Runnable undoAction) {
+        undoActions.add(undoAction);
+    }
+
     int createSavepoint() {
         return undoActions.size();
     }

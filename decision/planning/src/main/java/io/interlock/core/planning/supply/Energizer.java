@@ -44,7 +44,6 @@ final class Energizer {
     /** The nodes of sources that supply no load, now or in the normal state: plants that are off. */
     private final BitSet idleSourceNodes;
 
-
     Energizer(PlanBuilder plan, Blockers blockers, PickUpLimiter limiter) {
         this.limiter = limiter;
         this.plan = plan;
@@ -61,7 +60,6 @@ final class Energizer {
                 device -> graph.isNormallyClosed(device) || graph.isClosed(device)));
     }
 
-
     /** Returns the cost of leading a route through {@code device} if nothing blocks it. */
     long getClosingCost(int device) {
         if (device == IdIndex.ABSENT || graph.isClosed(device)) {
@@ -76,11 +74,6 @@ final class Energizer {
                         || graph.getTerminals(device).allMatch(graph::isNormallySupplied)
                 ? NORMALLY_OPEN_COST
                 : RouteSearch.IMPASSABLE;
-    }
-
-    /** Returns whether a route may start at the energized {@code node}. */
-    boolean isAvailable(int node) {
-        return limiter.findUnavailableSource(node) == null;
     }
 
     /** Searches all usable routes from the nodes that {@code isStart}, through the switches that are closed or {@code mayClose}. */
@@ -219,6 +212,10 @@ final class Energizer {
         int firstStep = plan.getStepCount();
         if (!closeWithoutFollowingSources(hop)) {
             PlanBuilder.Obstacle refusal = plan.getObstacle();
+            if (RatingLimiter.isOverload(refusal)) {
+                // The limiter tries a smaller pick-up, and a later pass may have more circuits.
+                return false;
+            }
             // Opening breakers only moves a conflict with a command in doubt to their closing, at a high search cost.
             boolean isConflict =
                     refusal.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT);

@@ -1,5 +1,6 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.loading.DcLoadFlow;
 import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
@@ -17,12 +18,16 @@ import java.util.Objects;
  */
 final class EpochDependencies {
     /** An order can wait for only 1,000 others, so a step stands in for the earlier ones once there are this many. */
-    private static final int MAX_OPEN_STEP_COUNT = 200;
+    static final int MAX_OPEN_STEP_COUNT = 200;
 
     private final Study study;
     private final NodeGraph graph;
     private final Islands islands;
     private final int lastEpoch;
+
+    /** Each joining of islands redistributes all their generation, so with ratings it is a gate too. */
+    private final boolean ordersJoins;
+
     private final Int2ObjectMap<History> historiesByRoot = new Int2ObjectOpenHashMap<>();
 
     /** The steps of one island in its latest epoch. */
@@ -37,6 +42,7 @@ final class EpochDependencies {
         this.study = study;
         this.lastEpoch = lastEpoch;
         graph = study.getGraph();
+        ordersJoins = DcLoadFlow.hasRatings(graph.getModel());
         islands = new Islands(study);
     }
 
@@ -50,6 +56,10 @@ final class EpochDependencies {
                 .mapToObj(historiesByRoot::remove)
                 .filter(Objects::nonNull)
                 .toList();
+        boolean joinsIslands = step.changedNodes().isEmpty()
+                && !islands.areSynchronous(
+                        graph.getModel().getNode1(step.getDevice()),
+                        graph.getModel().getNode2(step.getDevice()));
         islands.followStep(step);
         boolean movesPower = step.changedNodes().isEmpty()
                 || step.changedNodes()
@@ -57,16 +67,18 @@ final class EpochDependencies {
                         .anyMatch(node -> !graph.getModel().getNodeLoads(node).isEmpty());
         int root = islands.findRoot(graph.getModel().getNode1(step.getDevice()));
         if (movesPower) {
-            historiesByRoot.put(root, extendHistories(histories, stepIndex, epoch, predecessors));
+            historiesByRoot.put(
+                    root, extendHistories(histories, stepIndex, epoch, ordersJoins && joinsIslands, predecessors));
         } else if (!histories.isEmpty()) {
             historiesByRoot.put(root, histories.getFirst());
         }
     }
 
-    private History extendHistories(List<History> histories, int stepIndex, int epoch, IntSet predecessors) {
+    private History extendHistories(
+            List<History> histories, int stepIndex, int epoch, boolean isJoin, IntSet predecessors) {
         History result = new History();
         result.epoch = epoch;
-        boolean isGate = false;
+        boolean isGate = isJoin;
         for (History history : histories) {
             predecessors.addAll(history.gates);
             result.gates.addAll(history.gates);

@@ -57,8 +57,6 @@ final class Interconnector {
                             == areSynchronous
                     && plan.trySequence(() -> closeConnection(connection, areSynchronous))) {
                 plan.getStepsFrom(firstStep).forEach(islands::followStep);
-                limiter.joinIslands(
-                        connection.getFirst().fromNode(), connection.getLast().toNode());
             }
         }
     }
@@ -79,9 +77,8 @@ final class Interconnector {
     /** Returns a path between two energized nodes through each edge that the route tree leaves out, cheapest first. */
     private List<List<Hop>> listConnections() {
         GridModel model = plan.getModel();
-        RouteSearch routes = energizer.searchUsableRoutes(energizer::isAvailable, graph::isNormallyClosed);
-        IntPredicate isAvailable =
-                node -> study.isEnergized(node) ? energizer.isAvailable(node) : routes.isReached(node);
+        RouteSearch routes = energizer.searchUsableRoutes(limiter::isAvailable, graph::isNormallyClosed);
+        IntPredicate isAvailable = node -> study.isEnergized(node) ? limiter.isAvailable(node) : routes.isReached(node);
         Adjacency adjacency = model.getAdjacency();
         List<List<Hop>> connections = new ArrayList<>();
         for (int node : graph.getNodes().filter(isAvailable).toArray()) {
@@ -136,7 +133,7 @@ final class Interconnector {
         return (areSynchronous || graph.hasSynchroCheck(breaker))
                 && energizer.energizeRoute(connection.subList(0, index)).isEnergized()
                 && energizer.energizeRoute(oppositeRoute).isEnergized()
-                && plan.addCommand(new Command(breaker, Action.CLOSE, graph.hasSynchroCheck(breaker)));
+                && limiter.closeConnection(new Command(breaker, Action.CLOSE, graph.hasSynchroCheck(breaker)));
     }
 
     private boolean isOpen(Hop hop) {

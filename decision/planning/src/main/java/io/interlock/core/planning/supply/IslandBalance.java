@@ -10,6 +10,8 @@ import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlannedStep;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,23 @@ final class IslandBalance {
         private double loadMw;
         private int largestSource = IdIndex.ABSENT;
         private @Nullable SourceMark mark;
+        private boolean isOverloaded;
+
+        /** The grid-forming ones, available or not. */
+        private final IntList sources = new IntArrayList();
+
+        IntList getSources() {
+            return sources;
+        }
+
+        /** Returns whether a part of this island had a branch above its rating before the plan. */
+        boolean isOverloaded() {
+            return isOverloaded;
+        }
+
+        void markOverloaded() {
+            isOverloaded = true;
+        }
 
         double getCapacityMw() {
             return capacityMw;
@@ -102,6 +121,8 @@ final class IslandBalance {
         Island other = findIsland(node2);
         if (!island.equals(other)) {
             other.parent = island;
+            island.sources.addAll(other.sources);
+            island.isOverloaded |= other.isOverloaded;
             island.capacityMw += other.capacityMw;
             island.loadMw += other.loadMw;
             island.largestSource = selectLarger(island.largestSource, other.largestSource);
@@ -126,6 +147,7 @@ final class IslandBalance {
         if (model.getDefinition().sources().get(source).gridFollowing()) {
             return;
         }
+        island.sources.add(source);
         SourceMark mark = plan.getRestrictions().findSourceMark(source);
         if (mark != null) {
             island.mark = mark;

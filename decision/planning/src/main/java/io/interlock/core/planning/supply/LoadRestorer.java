@@ -53,12 +53,12 @@ final class LoadRestorer {
     IntList energizeLoads(IntList targets, boolean triesAlternatives) {
         limitedStartNodes.clear();
         limitsBySwitch.clear();
-        IntList limited = energizeInRounds(targets, energizer::isAvailable, device -> true);
+        IntList limited = energizeInRounds(targets, limiter::isAvailable, device -> true);
         IntList pending = limited;
         for (int count = 0; triesAlternatives && count < MAX_ALTERNATIVE_COUNT && !pending.isEmpty(); count++) {
             pending = energizeInRounds(
                     pending,
-                    limiter.excludeIslands(limitedStartNodes.intStream()).and(energizer::isAvailable),
+                    limiter.excludeIslands(limitedStartNodes.intStream()).and(limiter::isAvailable),
                     device -> !limitsBySwitch.containsKey(device));
         }
         return IntArrayList.toList(limited.intStream().filter(node -> !study.isEnergized(node)));

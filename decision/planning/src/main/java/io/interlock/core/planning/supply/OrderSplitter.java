@@ -2,6 +2,7 @@ package io.interlock.core.planning.supply;
 
 import io.interlock.core.api.schedule.SupplyPlan.PlannedOrder;
 import io.interlock.core.api.schedule.SupplyPlan.Purpose;
+import io.interlock.core.loading.DcLoadFlow;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.Restrictions;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class OrderSplitter {
     private final GridModel model;
     private final StepDependencies dependencies;
     private final @Nullable EpochDependencies epochs;
+    private final FlowDependencies flowDependencies = new FlowDependencies();
     private final List<Order> orders = new ArrayList<>();
     private final List<Order> ordersByStep = new ArrayList<>();
     private final Map<OrderKey, Order> latestOrders = new HashMap<>();
@@ -61,21 +64,28 @@ final class OrderSplitter {
         graph = study.getGraph();
         model = graph.getModel();
         dependencies = new StepDependencies(study, restrictions);
-        epochs = lastEpoch == 0 ? null : new EpochDependencies(study, lastEpoch);
+        epochs = lastEpoch == 0 && !DcLoadFlow.hasRatings(model) ? null : new EpochDependencies(study, lastEpoch);
     }
 
     /** Replays the steps of {@code phases} on {@code study}, which must be in the state before them. */
-    static List<PlannedOrder> splitPhases(Study study, Restrictions restrictions, List<Phase> phases) {
+    static List<PlannedOrder> splitPhases(
+            Study study,
+            Restrictions restrictions,
+            List<Phase> phases,
+            Function<PlannedStep, @Nullable FlowStep> flowsByStep) {
         OrderSplitter splitter = new OrderSplitter(
                 study, restrictions, phases.isEmpty() ? 0 : phases.getLast().epoch());
-        phases.forEach(phase -> phase.steps().forEach(step -> splitter.addStep(step, phase)));
+        phases.forEach(phase -> phase.steps().forEach(step -> splitter.addStep(step, phase, flowsByStep.apply(step))));
         return splitter.buildOrders();
     }
 
-    private void addStep(PlannedStep step, Phase phase) {
+    private void addStep(PlannedStep step, Phase phase, @Nullable FlowStep flows) {
         IntSet earlierSteps = dependencies.addStep(step);
         if (epochs != null) {
             epochs.addStep(ordersByStep.size(), step, phase.epoch(), earlierSteps);
+        }
+        if (flows != null) {
+            flowDependencies.addStep(ordersByStep.size(), flows, phase.epoch(), earlierSteps);
         }
         Set<Order> predecessors = earlierSteps
                 .intStream()

@@ -50,9 +50,9 @@ final class OutageExplainer {
         this.blockers = blockers;
         graph = plan.getGraph();
         unavailableRoutes = limiter.hasLimits()
-                ? energizer.searchUsableRoutes(node -> !energizer.isAvailable(node), device -> true)
+                ? energizer.searchUsableRoutes(node -> !limiter.isAvailable(node), device -> true)
                 : null;
-        routes = energizer.searchRoutes(energizer::isAvailable, (device, fromNode, toNode) -> {
+        routes = energizer.searchRoutes(limiter::isAvailable, (device, fromNode, toNode) -> {
             Blocker nodeBlocker = blockers.findNodeBlocker(toNode);
             long cost = device != IdIndex.ABSENT && graph.mayConduct(device) ? 0 : energizer.getClosingCost(device);
             return cost == RouteSearch.IMPASSABLE

@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.SourceMark;
 import io.interlock.core.api.schedule.SupplyPlan.Cause;
 import io.interlock.core.api.schedule.SupplyRequest;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.loading.DcLoadFlow;
+import io.interlock.core.loading.Scenario;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
+import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.RouteSearch.Hop;
 import io.interlock.core.planning.study.Study;
@@ -38,6 +42,10 @@ final class PickUpLimiter {
     /** Null if the model has no capacity, rating or marked source. */
     private final @Nullable IslandBalance balance;
 
+    /** Null if the model has no rating. */
+    private final @Nullable RatingLimiter ratings;
+
+    private boolean avoidsOverloadedIslands;
     private int priority = LoadPriorities.LAST;
     private @Nullable Blocker exceededLimit;
 
@@ -53,7 +61,35 @@ final class PickUpLimiter {
         boolean hasLimits = IntStream.range(0, model.getSources().size())
                 .anyMatch(source -> model.getDefinition().sources().get(source).maxPowerMw() != null
                         || plan.getRestrictions().findSourceMark(source) != null);
-        balance = hasLimits ? new IslandBalance(plan) : null;
+        ratings = DcLoadFlow.hasRatings(model) ? new RatingLimiter(plan) : null;
+        balance = hasLimits || ratings != null ? new IslandBalance(plan) : null;
+    }
+
+    /**
+     * Keeps the following steps away from the islands that have an overload, and returns whether there is one. Once joined to
+     * such an island, another one could pick up no load that adds to it.
+     */
+    boolean avoidOverloadedIslands() {
+        if (ratings != null && balance != null) {
+            ratings.findOverloadedNodes().filter(study::isEnergized).forEach(node -> {
+                balance.findIsland(node).markOverloaded();
+                avoidsOverloadedIslands = true;
+            });
+        }
+        return avoidsOverloadedIslands;
+    }
+
+    void allowOverloadedIslands() {
+        avoidsOverloadedIslands = false;
+    }
+
+    /** Returns whether a step may extend or join the island of the energized {@code node}. */
+    boolean isAvailable(int node) {
+        if (balance == null) {
+            return true;
+        }
+        Island island = balance.findIsland(node);
+        return island.findBlockingMark() == null && !(avoidsOverloadedIslands && island.isOverloaded());
     }
 
     boolean hasLimits() {
@@ -129,14 +165,38 @@ final class PickUpLimiter {
         return node -> !excluded.contains(islands.findIsland(node));
     }
 
-    /** Follows a close between two energized nodes. */
-    void joinIslands(int node1, int node2) {
-        if (balance != null) {
-            balance.joinIslands(node1, node2);
-        }
+    /** Returns null if {@code step} changes no flow. */
+    @Nullable
+    FlowStep findFlowStep(PlannedStep step) {
+        return ratings == null ? null : ratings.findFlowStep(step);
     }
 
-    /** Runs {@code close}, which closes the switch of {@code hop}, after the openings that the limits require. */
+    /** Adds {@code close}, which is between two energized nodes, if it is within the ratings. The plan must keep that step. */
+    boolean closeConnection(Command close) {
+        boolean isClosed = tryWithinRatings(model.getNode1(close.device()), 0, () -> addConnection(close));
+        exceededLimit = null;
+        if (isClosed && balance != null) {
+            balance.joinIslands(model.getNode1(close.device()), model.getNode2(close.device()));
+        }
+        return isClosed;
+    }
+
+    private boolean addConnection(Command close) {
+        if (ratings == null || balance == null) {
+            return plan.addCommand(close);
+        }
+        Island island = balance.findIsland(model.getNode1(close.device()));
+        Island other = balance.findIsland(model.getNode2(close.device()));
+        Scenario shift =
+                island.equals(other) ? null : ratings.computeGenerationShift(island.getSources(), other.getSources());
+        boolean isClosed = plan.addCommand(close);
+        if (isClosed && shift != null) {
+            study.addLoads(shift);
+        }
+        return isClosed;
+    }
+
+    /** Runs {@code close}, which closes the switch of {@code hop}, after the openings that the limits require. After a failure, the caller must remove the added steps. */
     boolean closeWithinLimits(Hop hop, BooleanSupplier close) {
         if (balance == null || !study.isEnergized(hop.fromNode())) {
             return close.getAsBoolean();
@@ -146,20 +206,49 @@ final class PickUpLimiter {
         double allowanceMw = computeAllowanceMw(island);
         if (sumDemandMw(area) > allowanceMw
                 || (isPriorityStrict && area.intStream().anyMatch(this::hasLaterPriority))) {
-            reduceArea(hop, allowanceMw);
-            area = collectArea(hop);
+            area = reduceArea(hop, allowanceMw);
         }
-        double powerMw = sumDemandMw(area);
-        exceededLimit = findExceededLimit(hop.fromNode(), powerMw);
-        int firstStep = plan.getStepCount();
-        if (exceededLimit != null || !close.getAsBoolean()) {
+        exceededLimit = findExceededLimit(hop.fromNode(), sumDemandMw(area));
+        if (exceededLimit != null) {
             return false;
         }
-        if (plan.getStepCount() > firstStep) {
-            IntSet connected = graph.collectRegion(IntStream.of(hop.toNode()), createAreaFilter(area));
-            balance.addPickUp(island, area.intStream(), sumDemandMw(connected));
+        while (!tryPickUp(hop, sumDemandMw(area), close)) {
+            double powerMw = sumDemandMw(area);
+            if (exceededLimit == null) {
+                return false;
+            }
+            area = reduceArea(hop, powerMw / 2);
+            if (sumDemandMw(area) >= powerMw) {
+                return false;
+            }
+            exceededLimit = null;
         }
+        IntSet connected = graph.collectRegion(IntStream.of(hop.toNode()), createAreaFilter(area));
+        balance.addPickUp(island, area.intStream(), sumDemandMw(connected));
         return true;
+    }
+
+    /** Runs {@code close}, which picks up {@code powerMw} at {@code node} or else connects it, and removes its steps after a failure. */
+    private boolean tryWithinRatings(int node, double powerMw, BooleanSupplier close) {
+        if (ratings == null) {
+            return close.getAsBoolean();
+        }
+        int stepCount = plan.getStepCount();
+        exceededLimit = ratings.findExceededLimit(node, powerMw, () -> plan.trySequence(close));
+        if (exceededLimit != null) {
+            plan.truncateSteps(stepCount);
+        }
+        return plan.getStepCount() > stepCount;
+    }
+
+    /** A close that picks up no load changes no flow, but an unknown switch can make the rule refuse it. */
+    private boolean tryPickUp(Hop hop, double powerMw, BooleanSupplier close) {
+        if (powerMw > 0) {
+            return tryWithinRatings(hop.fromNode(), powerMw, close);
+        }
+        boolean isClosed = close.getAsBoolean();
+        exceededLimit = isClosed ? null : RatingLimiter.explainRefusal(plan.getObstacle());
+        return isClosed;
     }
 
     /** The close may have opened further breakers in {@code area}. */
@@ -178,13 +267,10 @@ final class PickUpLimiter {
                 0, Math.min(computeHeadroomMw(island), island.getCapacityMw() * request.resolveStepPercent() / 100));
     }
 
-    /** Goes outward from {@code hop} by protection zones, and separates each one that is above the rest of {@code allowanceMw}, or has a later priority. */
-    private void reduceArea(Hop hop, double allowanceMw) {
+    /** Goes outward from {@code hop} by protection zones, and separates each one that is above the rest of {@code allowanceMw}, or has a later priority. Returns the nodes that remain. */
+    private IntSet reduceArea(Hop hop, double allowanceMw) {
         IntSet admitted = collectZone(hop.toNode());
         double remainingMw = allowanceMw - sumDemandMw(admitted);
-        if (remainingMw < 0) {
-            return;
-        }
         IntList boundary = IntArrayList.toList(listZoneBreakers(admitted));
         for (int index = 0; index < boundary.size(); index++) {
             int breaker = boundary.getInt(index);
@@ -201,6 +287,7 @@ final class PickUpLimiter {
                 listZoneBreakers(zone).forEach(boundary::add);
             }
         }
+        return admitted;
     }
 
     private boolean hasOnlyLaterPriorities(IntSet zone) {

@@ -5,6 +5,7 @@ import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.api.schedule.SupplyPlan.Purpose;
 import io.interlock.core.api.schedule.SupplyRequest;
+import io.interlock.core.loading.DcLoadFlow;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
@@ -17,7 +18,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,8 +32,12 @@ public final class SupplyPlanner {
     /** Each repetition of a stage first joins islands and closes parallel circuits. */
     private static final int MAX_REPETITION_COUNT = 3;
 
+    /** A repetition that restores a smaller share of the remaining loads is the last. */
+    private static final double MIN_PROGRESS_SHARE = 0.1;
+
     private final InterlockState state;
     private final SupplyRequest request;
+    private final boolean isPriorityStrict;
     private final IntPredicate isNodeInScope;
     private final PlanBuilder plan;
     private final NodeGraph graph;
@@ -47,6 +54,7 @@ public final class SupplyPlanner {
     private SupplyPlanner(InterlockState state, SupplyRequest request, boolean isPriorityStrict) {
         this.state = state;
         this.request = request;
+        this.isPriorityStrict = isPriorityStrict;
         isNodeInScope = resolveScope(state.getModel(), request);
         plan = new PlanBuilder(state);
         graph = plan.getGraph();
@@ -54,6 +62,7 @@ public final class SupplyPlanner {
         study = plan.getStudy();
         // The orders outlast a permit that is not in doubt, so a conflict with it is no obstacle.
         study.replacePermitsByUnknownPositions();
+        study.enableEstimatedLoading();
         blockers = new Blockers(plan);
         blockers.blockTrippedEquipment();
         limiter = new PickUpLimiter(plan, blockers, request, isPriorityStrict);
@@ -69,12 +78,9 @@ public final class SupplyPlanner {
     public static SupplyPlan createPlan(InterlockState state, SupplyRequest request) {
         // Separating the loads of later priorities costs two steps each, so it needs a reason.
         SupplyPlanner planner = new SupplyPlanner(state, request, false);
-        for (IntList stage : planner.listStages()) {
-            if (planner.hasPriorityInversion(planner.restoreStage(stage))) {
-                planner = new SupplyPlanner(state, request, true);
-                planner.listStages().forEach(planner::restoreStage);
-                break;
-            }
+        if (!planner.restoreLoads()) {
+            planner = new SupplyPlanner(state, request, true);
+            var unused = planner.restoreLoads();
         }
         return planner.completePlan();
     }
@@ -100,6 +106,21 @@ public final class SupplyPlanner {
         return request.load() != null || graph.isNormallySupplied(node);
     }
 
+    /** Returns false if the plan must start again with strict priorities. */
+    private boolean restoreLoads() {
+        if (limiter.avoidOverloadedIslands() && !restoreStages()) {
+            return false;
+        }
+        limiter.allowOverloadedIslands();
+        return restoreStages();
+    }
+
+    private boolean restoreStages() {
+        return listStages().stream()
+                .map(this::restoreStage)
+                .allMatch(limited -> isPriorityStrict || !hasPriorityInversion(limited));
+    }
+
     private List<IntList> listStages() {
         return LoadPriorities.splitIntoStages(
                 model,
@@ -108,12 +129,16 @@ public final class SupplyPlanner {
 
     /** Returns those of {@code targets} that a limit keeps off. */
     private IntList restoreStage(IntList targets) {
+        // Circuits and islands are easiest to join while they carry little load.
+        if (DcLoadFlow.hasRatings(model) && !phases.isEmpty()) {
+            closeConnections();
+        }
         IntList limited = energizeLoads(targets, false);
         for (int count = 0; count < MAX_REPETITION_COUNT && !limited.isEmpty(); count++) {
-            int stepCount = plan.getStepCount();
+            int limitedCount = limited.size();
             closeConnections();
             limited = energizeLoads(limited, true);
-            if (plan.getStepCount() == stepCount) {
+            if (limitedCount - limited.size() < MIN_PROGRESS_SHARE * limitedCount) {
                 break;
             }
         }
@@ -161,7 +186,8 @@ public final class SupplyPlanner {
         if (!phases.isEmpty()) {
             Phase previous = phases.getLast();
             boolean followsConnections = purpose == Purpose.ENERGIZE && previous.purpose() != Purpose.ENERGIZE;
-            epoch = previous.epoch() + (followsConnections ? 1 : 0);
+            epoch = previous.epoch()
+                    + (followsConnections || (DcLoadFlow.hasRatings(model) && previous.purpose() != purpose) ? 1 : 0);
             stage = previous.stage() + (purpose == Purpose.ENERGIZE ? 1 : 0);
         }
         phases.add(new Phase(plan.getStepsFrom(firstStep), purpose, stage, epoch));
@@ -171,7 +197,7 @@ public final class SupplyPlanner {
         limiter.setPriority(LoadPriorities.LAST);
         Interconnector interconnector = closeConnections();
         List<SupplyPlan.PlannedOrder> orders =
-                OrderSplitter.splitPhases(new Study(state), plan.getRestrictions(), phases);
+                OrderSplitter.splitPhases(new Study(state), plan.getRestrictions(), phases, limiter::findFlowStep);
 
         OutageExplainer explainer = new OutageExplainer(plan, blockers, energizer, limiter, restorer);
         for (int node :
@@ -212,9 +238,17 @@ public final class SupplyPlanner {
     }
 
     private String describeChecks() {
-        return model.getDefinition().sources().stream().anyMatch(source -> source.maxPowerMw() != null)
-                ? "The plan checks topology, and the capacity of islands with the loads' usual power. It does not check voltage or stability."
-                : "The plan checks topology only. It does not check loading, generation, voltage or stability.";
+        String subjects = Stream.of(
+                        model.getDefinition().sources().stream().anyMatch(source -> source.maxPowerMw() != null)
+                                ? "the capacity of islands"
+                                : null,
+                        DcLoadFlow.hasRatings(model) ? "the ratings of branches" : null)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(" and "));
+        return subjects.isEmpty()
+                ? "The plan checks topology only. It does not check loading, generation, voltage or stability."
+                : "The plan checks topology and, with each load's usual power, " + subjects
+                        + ". It does not check voltage or stability.";
     }
 
     private IntStream findAbnormallyOpenSwitches(IntPredicate isNodeInScope) {

@@ -74,6 +74,10 @@ public final class RestorationTrial {
         grid.silenceStations(storm.getSilentStations());
     }
 
+    public SimulatedGrid getGrid() {
+        return grid;
+    }
+
     public Storm getStorm() {
         return storm;
     }
@@ -87,6 +91,7 @@ public final class RestorationTrial {
     }
 
     public SupplyPlan createPlan() {
+        grid.reportPower();
         return SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null));
     }
 

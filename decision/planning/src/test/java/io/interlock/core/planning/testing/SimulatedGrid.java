@@ -18,10 +18,12 @@ import io.interlock.core.decider.TestInterlock;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.PowerPoints;
 import io.interlock.core.planning.outage.Planner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.table.RecentMovements;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.physics.LoadFlow;
 import io.interlock.generator.physics.PhysicalGrid;
 import java.util.Collection;
 import java.util.HashSet;
@@ -38,6 +40,9 @@ public final class SimulatedGrid {
     private final TestInterlock interlock;
     private final PhysicalGrid physics;
     private final Map<Integer, List<ModelDefinition.VoltageSensor>> sensorsByNode;
+    /** Null if the model has no rating. */
+    private final LoadFlow loadFlow;
+
     private final Set<String> silentStations = new HashSet<>();
 
     public SimulatedGrid(ModelDefinition definition) {
@@ -48,6 +53,7 @@ public final class SimulatedGrid {
         sensorsByNode = definition.voltageSensors().stream()
                 .collect(Collectors.groupingBy(sensor -> physics.getNodeIndex(sensor.node())));
         sensorsByNode.keySet().forEach(this::reportSensors);
+        loadFlow = PowerPoints.hasRating(definition) ? new LoadFlow(getState().getModel()) : null;
     }
 
     public static SimulatedGrid generateGrid(int stationCount, long seed) {
@@ -68,6 +74,19 @@ public final class SimulatedGrid {
 
     public Plan createPlan(PlanRequest.Goal goal, PlanRequest.Equipment equipment, String id) {
         return Planner.createPlan(getState(), new PlanRequest(goal, equipment, id));
+    }
+
+    /** Reports the true flows, if the model has ratings. Each command does so before its request. */
+    public void reportPower() {
+        if (loadFlow != null) {
+            interlock.advanceTime(1, silentStations.toArray(String[]::new));
+            interlock.reportPower(computePowersMw(), silentStations.toArray(String[]::new));
+        }
+    }
+
+    /** Returns the true flow at each power point. */
+    public double[] computePowersMw() {
+        return loadFlow.computePowersMw(physics::isClosed);
     }
 
     public boolean isLive(String node) {
@@ -128,6 +147,7 @@ public final class SimulatedGrid {
     }
 
     public void silenceStations(Collection<String> stations) {
+        reportPower();
         silentStations.addAll(stations);
         interlock.advanceTime(3_000, silentStations.toArray(String[]::new));
     }
@@ -170,6 +190,7 @@ public final class SimulatedGrid {
     }
 
     private Decision dispatchCommand(ScheduleStep step, boolean mayOverride) {
+        reportPower();
         Decision decision = interlock.requestAndDispatch(step.device(), step.action(), step.synchronize());
         if (decision.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.UNPROVEN_ISLAND)) {
             // A plan may disconnect the load of a source that it cannot disconnect, and the operator then waits.
