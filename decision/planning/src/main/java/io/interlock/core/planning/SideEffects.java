@@ -83,7 +83,7 @@ public final class SideEffects {
         BitSet possiblyLost = (BitSet) possiblySuppliedBefore.clone();
         possiblyLost.andNot(energizedBefore);
         if (!possiblyLost.isEmpty()) {
-            possiblyLost.andNot(graph.markPossiblySupplied());
+            possiblyLost.and(markSeparatedNodes(changed));
         }
         UncertainSupply.Losses losses = uncertainSupply.findLosses();
         PlannedStep.findInterruptedNodes(steps).forEach(losses.temporary()::clear);
@@ -140,6 +140,17 @@ public final class SideEffects {
                                 step -> step.overrides().stream()
                                         .anyMatch(reason -> reason.code() == ReasonCode.NETWORK_SPLIT)))
                 .getNotes();
+    }
+
+    /** Returns the nodes beside the open ones of {@code changedDevices} that can no longer reach a source. */
+    private BitSet markSeparatedNodes(IntSet changedDevices) {
+        BitSet separated = new BitSet();
+        changedDevices.intStream().filter(graph::isOpen).flatMap(graph::getTerminals).forEach(terminal -> {
+            if (possiblySuppliedBefore.get(terminal) && !separated.get(terminal) && !graph.searchRegion(IntStream.of(terminal), graph::mayConduct, graph::hasSource)) {
+                graph.collectRegion(IntStream.of(terminal), graph::mayConduct).forEach(separated::set);
+            }
+        });
+        return separated;
     }
 
     private IntStream findChangedSwitches() {

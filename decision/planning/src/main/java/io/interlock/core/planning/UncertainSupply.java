@@ -29,8 +29,8 @@ final class UncertainSupply {
         this.energizedBefore = energizedBefore;
         graph = plan.getGraph();
         uncertainNodes = (BitSet) possiblySuppliedBefore.clone();
-        uncertainNodes.andNot(
-                graph.markCertainRegion(IntStream.concat(graph.getSourceNodes(), graph.getSensorNodes(Reading.DEAD))));
+        uncertainNodes.andNot(plan.getStudy().getInitiallySuppliedNodes());
+        uncertainNodes.andNot(graph.markRegion(uncertainNodes.stream().filter(node -> graph.hasSensorWith(node, Reading.DEAD)), graph::isClosed));
     }
 
     /** Replays the steps of the plan, and examines the state after each opening. */

@@ -90,6 +90,15 @@ public final class NodeGraph {
                 .map(model::getNode1);
     }
 
+    public boolean hasSensorWith(int node, Reading reading) {
+        for (int point : model.getShuntPoints(node)) {
+            if (!model.isSwitch(point) && topology.getReading(point) == reading) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean hasSensorInService(int node) {
         return model.getShuntPoints(node)
                 .intStream()

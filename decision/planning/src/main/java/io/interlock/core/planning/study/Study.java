@@ -214,6 +214,11 @@ public final class Study {
         return voltages.getEnergizedNodes().get(node);
     }
 
+    /** Returns the nodes that certainly reached a source before the first command. The caller must not modify them. */
+    public BitSet getInitiallySuppliedNodes() {
+        return voltages.getInitiallySuppliedNodes();
+    }
+
     public BitSet copyEnergizedNodes() {
         return (BitSet) voltages.getEnergizedNodes().clone();
     }

@@ -17,6 +17,7 @@ final class VoltageFollower {
     private final GridModel model;
     private final NodeGraph graph;
     private final UndoLog undoLog;
+    private final BitSet initiallySuppliedNodes;
     private final BitSet energizedNodes;
     private final BitSet indirectInfeeds = new BitSet();
     private final BitSet unexplainedSensors = new BitSet();
@@ -25,7 +26,8 @@ final class VoltageFollower {
         this.graph = graph;
         this.undoLog = undoLog;
         model = graph.getModel();
-        energizedNodes = graph.markCertainRegion(graph.getSourceNodes());
+        initiallySuppliedNodes = graph.markCertainRegion(graph.getSourceNodes());
+        energizedNodes = (BitSet) initiallySuppliedNodes.clone();
         BitSet possiblySupplied = null;
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             int node = model.getNode1(sensor);
@@ -38,8 +40,12 @@ final class VoltageFollower {
             }
         }
         if (!indirectInfeeds.isEmpty()) {
-            energizedNodes.or(graph.markCertainRegion(indirectInfeeds.stream()));
+            energizedNodes.or(graph.markRegion(indirectInfeeds.stream(), graph::isClosed));
         }
+    }
+
+    BitSet getInitiallySuppliedNodes() {
+        return initiallySuppliedNodes;
     }
 
     BitSet getEnergizedNodes() {
@@ -76,20 +82,22 @@ final class VoltageFollower {
     }
 
     private IntStream findDeenergizedNodes(int terminal) {
+        IntArrayList visited = new IntArrayList();
+        boolean hasSupply = energizedNodes.get(terminal)
+                && graph.searchRegion(
+                        IntStream.of(terminal),
+                        graph::isClosed,
+                        node -> visited.add(node) && (graph.hasSource(node) || indirectInfeeds.get(node)));
+        if (hasSupply && graph.hasSource(visited.topInt())) {
+            return IntStream.empty();
+        }
         if (!indirectInfeeds.isEmpty()
                 && !graph.searchRegion(IntStream.of(terminal), graph::mayConduct, graph::hasSource)) {
             return graph.collectRegion(IntStream.of(terminal), graph::mayConduct)
                     .intStream()
                     .filter(energizedNodes::get);
         }
-        boolean hasLostSupply = energizedNodes.get(terminal)
-                && !graph.searchRegion(
-                        IntStream.of(terminal),
-                        graph::isClosed,
-                        node -> graph.hasSource(node) || indirectInfeeds.get(node));
-        return hasLostSupply
-                ? graph.collectRegion(IntStream.of(terminal), graph::isClosed).intStream()
-                : IntStream.empty();
+        return hasSupply ? IntStream.empty() : visited.intStream();
     }
 
     private void updateSensors(int node) {
