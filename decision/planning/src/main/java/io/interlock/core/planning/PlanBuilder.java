@@ -138,6 +138,15 @@ public final class PlanBuilder {
         return true;
     }
 
+    /** Adds {@code close}, which is almost never refused, if the study {@linkplain Study#deferCheck defers} its check. It records no obstacle. */
+    public boolean tryDeferredClose(Command close) {
+        if (!study.deferCheck(close)) {
+            return false;
+        }
+        applyStep(close, List.of());
+        return true;
+    }
+
     /** Adds a step unless {@code device} is in position already. A close synchronizes if only that is permitted. */
     public boolean moveDevice(int device, Action action) {
         return graph.isInPosition(device, action)

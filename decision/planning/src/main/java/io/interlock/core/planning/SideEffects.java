@@ -145,11 +145,18 @@ public final class SideEffects {
     /** Returns the nodes beside the open ones of {@code changedDevices} that can no longer reach a source. */
     private BitSet markSeparatedNodes(IntSet changedDevices) {
         BitSet separated = new BitSet();
-        changedDevices.intStream().filter(graph::isOpen).flatMap(graph::getTerminals).forEach(terminal -> {
-            if (possiblySuppliedBefore.get(terminal) && !separated.get(terminal) && !graph.searchRegion(IntStream.of(terminal), graph::mayConduct, graph::hasSource)) {
-                graph.collectRegion(IntStream.of(terminal), graph::mayConduct).forEach(separated::set);
-            }
-        });
+        changedDevices
+                .intStream()
+                .filter(graph::isOpen)
+                .flatMap(graph::getTerminals)
+                .forEach(terminal -> {
+                    if (possiblySuppliedBefore.get(terminal)
+                            && !separated.get(terminal)
+                            && !graph.searchRegion(IntStream.of(terminal), graph::mayConduct, graph::hasSource)) {
+                        graph.collectRegion(IntStream.of(terminal), graph::mayConduct)
+                                .forEach(separated::set);
+                    }
+                });
         return separated;
     }
 

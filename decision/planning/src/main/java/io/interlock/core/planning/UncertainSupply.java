@@ -30,7 +30,8 @@ final class UncertainSupply {
         graph = plan.getGraph();
         uncertainNodes = (BitSet) possiblySuppliedBefore.clone();
         uncertainNodes.andNot(plan.getStudy().getInitiallySuppliedNodes());
-        uncertainNodes.andNot(graph.markRegion(uncertainNodes.stream().filter(node -> graph.hasSensorWith(node, Reading.DEAD)), graph::isClosed));
+        uncertainNodes.andNot(graph.markRegion(
+                uncertainNodes.stream().filter(node -> graph.hasSensorWith(node, Reading.DEAD)), graph::isClosed));
     }
 
     /** Replays the steps of the plan, and examines the state after each opening. */

@@ -23,6 +23,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,8 @@ public final class Study {
 
     /** The flows for the positions at their last use, or null. */
     private @Nullable DcLoadFlow flows;
+
+    private @Nullable DeferredChecks deferredChecks;
 
     private record Check(long readingsHash, Command command) {}
 
@@ -88,6 +92,39 @@ public final class Study {
         return reasonsByCheck.computeIfAbsent(
                 new Check(undoLog.getReadingsHash(), command),
                 check -> addOverloads(command, checker.checkCommand(command).reasons()));
+    }
+
+    /** Lets {@link #deferCheck} use {@code executor}. The study must be unchanged, and its model must have no ratings. */
+    public void enableDeferredChecks(Executor executor) {
+        deferredChecks = new DeferredChecks(state, executor);
+    }
+
+    /**
+     * Returns true if the caller may apply {@code command} without {@link #checkCommand} and {@link #findCloseObstacle}, because
+     * they run later. If one of them refuses it, this method or {@link #finishDeferredChecks} throws {@link DeferredChecks.RefusedException}.
+     */
+    public boolean deferCheck(Command command) {
+        if (deferredChecks != null) {
+            deferredChecks.addCheck(command);
+        }
+        return deferredChecks != null;
+    }
+
+    /** Defers no further check, and returns an action that waits for the earlier ones. */
+    public Runnable finishDeferredChecks() {
+        DeferredChecks checks = deferredChecks;
+        deferredChecks = null;
+        if (checks == null) {
+            return () -> {};
+        }
+        checks.submitBatch();
+        return checks::awaitChecks;
+    }
+
+    private void mirrorChange(Consumer<Study> change) {
+        if (deferredChecks != null) {
+            deferredChecks.addChange(change);
+        }
     }
 
     /** As in a decision, a locked refusal needs no load flow. */
@@ -138,6 +175,7 @@ public final class Study {
      * stays unknown, since no report would confirm the move.
      */
     public IntList applyCommand(Command command) {
+        mirrorChange(mirror -> mirror.applyCommand(command));
         if (graph.isUnknown(command.device())) {
             return IntList.of();
         }
@@ -171,6 +209,7 @@ public final class Study {
      * which can last for hours. This cannot be rolled back.
      */
     public void replacePermitsByUnknownPositions() {
+        mirrorChange(Study::replacePermitsByUnknownPositions);
         reasonsByCheck.clear();
         for (int device : topology.listOutstandingDevices()) {
             topology.getOutstanding(device).stream()
@@ -186,6 +225,7 @@ public final class Study {
 
     /** Makes the sensors at {@code node} unknown, because the last command may or may not have energized it. */
     public void invalidateSensors(int node) {
+        mirrorChange(mirror -> mirror.invalidateSensors(node));
         GridModel model = graph.getModel();
         model.getShuntPoints(node)
                 .intStream()
@@ -207,6 +247,7 @@ public final class Study {
 
     /** Undoes every command since {@code savepoint}. */
     public void rollBack(int savepoint) {
+        mirrorChange(mirror -> mirror.rollBack(savepoint));
         undoLog.rollBack(savepoint);
     }
 

@@ -138,13 +138,15 @@ public final class Blockers {
         if (!tags.isEmpty()) {
             return describeTag(tags.getFirst());
         }
-        return graph.getEarthingSwitches(node)
-                .filter(graph::mayConduct)
-                .mapToObj(device -> graph.isClosed(device)
-                        ? describeSwitch(Cause.EARTHED, device, "is closed")
-                        : describeUncertainty(device))
-                .findFirst()
-                .orElse(null);
+        return model.getShuntPoints(node).isEmpty()
+                ? null
+                : graph.getEarthingSwitches(node)
+                        .filter(graph::mayConduct)
+                        .mapToObj(device -> graph.isClosed(device)
+                                ? describeSwitch(Cause.EARTHED, device, "is closed")
+                                : describeUncertainty(device))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private Blocker describeOpening(int device) {

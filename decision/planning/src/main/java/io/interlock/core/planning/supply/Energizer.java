@@ -1,6 +1,8 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
@@ -210,6 +212,9 @@ final class Energizer {
 
     private boolean closeSwitch(Hop hop) {
         int firstStep = plan.getStepCount();
+        if (isRoutine(hop) && plan.tryDeferredClose(new Command(hop.device(), Action.CLOSE, false))) {
+            return true;
+        }
         if (!closeWithoutFollowingSources(hop)) {
             PlanBuilder.Obstacle refusal = plan.getObstacle();
             if (RatingLimiter.isOverload(refusal)) {
@@ -231,6 +236,23 @@ final class Energizer {
                 plan.getStepsFrom(firstStep).stream()
                         .flatMapToInt(step -> step.changedNodes().intStream())));
         return true;
+    }
+
+    /** Returns whether a breaker would energize a separated area in which nothing is unknown, and which has no source. */
+    private boolean isRoutine(Hop hop) {
+        int device = hop.device();
+        return study.isEnergized(hop.fromNode())
+                && graph.isLoadBreaking(device)
+                && graph.isOpen(device)
+                && !plan.getModel().getSwitch(device).kindUnconfirmed()
+                && !graph.searchRegion(
+                        IntStream.of(hop.toNode()),
+                        graph::mayConduct,
+                        node -> !blockers.isUsableDeadNode(node)
+                                || uncertainNodes.get(node)
+                                || plan.getModel().hasFollowingSource(node)
+                                || graph.hasSensorWith(node, Reading.LIVE)
+                                || graph.hasSwitch(node, graph::isUnknown));
     }
 
     /** Closes the switch of {@code hop}, after disconnecting the grid-following sources beside it that are unobserved or cause a refusal. */

@@ -128,12 +128,18 @@ final class Interconnector {
         List<Hop> oppositeRoute = connection.subList(index + 1, connection.size()).reversed().stream()
                 .map(Hop::reverseDirection)
                 .toList();
+        Command close = new Command(breaker, Action.CLOSE, graph.hasSynchroCheck(breaker));
         energizer.reserveRoute(connection);
         // A synchronizing close is permitted whether or not another order has joined the islands, so it waits for none.
         return (areSynchronous || graph.hasSynchroCheck(breaker))
                 && energizer.energizeRoute(connection.subList(0, index)).isEnergized()
                 && energizer.energizeRoute(oppositeRoute).isEnergized()
-                && limiter.closeConnection(new Command(breaker, Action.CLOSE, graph.hasSynchroCheck(breaker)));
+                && ((areSynchronous
+                                && graph.isOpen(breaker)
+                                && blockers.isUsableSwitch(breaker)
+                                && !plan.getModel().getSwitch(breaker).kindUnconfirmed()
+                                && plan.tryDeferredClose(close))
+                        || limiter.closeConnection(close));
     }
 
     private boolean isOpen(Hop hop) {

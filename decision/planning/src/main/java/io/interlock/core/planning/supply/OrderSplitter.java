@@ -4,10 +4,12 @@ import io.interlock.core.api.schedule.SupplyPlan.PlannedOrder;
 import io.interlock.core.api.schedule.SupplyPlan.Purpose;
 import io.interlock.core.loading.DcLoadFlow;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.Restrictions;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
+import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,14 +69,14 @@ final class OrderSplitter {
         epochs = lastEpoch == 0 && !DcLoadFlow.hasRatings(model) ? null : new EpochDependencies(study, lastEpoch);
     }
 
-    /** Replays the steps of {@code phases} on {@code study}, which must be in the state before them. */
+    /** Replays the steps of {@code phases} on a study of {@code state}. */
     static List<PlannedOrder> splitPhases(
-            Study study,
-            Restrictions restrictions,
-            List<Phase> phases,
-            Function<PlannedStep, @Nullable FlowStep> flowsByStep) {
+            InterlockState state, List<Phase> phases, Function<PlannedStep, @Nullable FlowStep> flowsByStep) {
+        PlanBuilder replay = new PlanBuilder(state);
         OrderSplitter splitter = new OrderSplitter(
-                study, restrictions, phases.isEmpty() ? 0 : phases.getLast().epoch());
+                replay.getStudy(),
+                replay.getRestrictions(),
+                phases.isEmpty() ? 0 : phases.getLast().epoch());
         phases.forEach(phase -> phase.steps().forEach(step -> splitter.addStep(step, phase, flowsByStep.apply(step))));
         return splitter.buildOrders();
     }

@@ -23,7 +23,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -54,7 +53,7 @@ final class RatingLimiter {
     private final PlanBuilder plan;
     private final GridModel model;
     private final RatedEnds ends;
-    private final Map<PlannedStep, FlowStep> flowsByStep = new IdentityHashMap<>();
+    private final IdentityHashMap<PlannedStep, FlowStep> flowsByStep = new IdentityHashMap<>();
     private final Int2ObjectMap<Bottleneck> bottlenecksByBus = new Int2ObjectOpenHashMap<>();
     private double[] latestFlowsMw = {};
     private long work;

@@ -1,6 +1,8 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Risk;
 import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.api.schedule.SupplyPlan.Purpose;
@@ -11,18 +13,23 @@ import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.Risks;
 import io.interlock.core.planning.SideEffects;
+import io.interlock.core.planning.study.DeferredChecks;
 import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateVersion;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the restoration of supply: energizes the cheapest route to each load, separating what must stay dead on the way,
@@ -34,6 +41,8 @@ public final class SupplyPlanner {
 
     /** A repetition that restores a smaller share of the remaining loads is the last. */
     private static final double MIN_PROGRESS_SHARE = 0.1;
+
+    private static final int MAX_OPTIMISTIC_LOAD_COUNT = 500;
 
     private final InterlockState state;
     private final SupplyRequest request;
@@ -51,7 +60,8 @@ public final class SupplyPlanner {
     private final IntList loadNodes;
     private final List<Phase> phases = new ArrayList<>();
 
-    private SupplyPlanner(InterlockState state, SupplyRequest request, boolean isPriorityStrict) {
+    private SupplyPlanner(
+            InterlockState state, SupplyRequest request, boolean isPriorityStrict, @Nullable Executor executor) {
         this.state = state;
         this.request = request;
         this.isPriorityStrict = isPriorityStrict;
@@ -60,6 +70,9 @@ public final class SupplyPlanner {
         graph = plan.getGraph();
         model = plan.getModel();
         study = plan.getStudy();
+        if (executor != null) {
+            study.enableDeferredChecks(executor);
+        }
         // The orders outlast a permit that is not in doubt, so a conflict with it is no obstacle.
         study.replacePermitsByUnknownPositions();
         study.enableEstimatedLoading();
@@ -76,13 +89,33 @@ public final class SupplyPlanner {
 
     /** Returns the plan for {@code request}, or throws {@link RejectedException}. {@code state} is not changed. */
     public static SupplyPlan createPlan(InterlockState state, SupplyRequest request) {
+        return planByPriority(state, request, null);
+    }
+
+    /** Returns the same plan as the other overload, but may run parts of one for the whole grid on {@code executor}. */
+    public static SupplyPlan createPlan(InterlockState state, SupplyRequest request, Executor executor) {
+        // An overload or a command in doubt can refuse any close.
+        boolean areRefusalsRare = !DcLoadFlow.hasRatings(state.getModel())
+                && state.getTables().permits().getPermitsInField().stream()
+                        .noneMatch(tracked -> tracked.getPermit().state() == PermitState.IN_DOUBT);
+        try {
+            return planByPriority(
+                    state,
+                    request,
+                    areRefusalsRare && request.load() == null && request.station() == null ? executor : null);
+        } catch (DeferredChecks.RefusedException e) {
+            return createPlan(state, request);
+        }
+    }
+
+    private static SupplyPlan planByPriority(InterlockState state, SupplyRequest request, @Nullable Executor executor) {
         // Separating the loads of later priorities costs two steps each, so it needs a reason.
-        SupplyPlanner planner = new SupplyPlanner(state, request, false);
+        SupplyPlanner planner = new SupplyPlanner(state, request, false, executor);
         if (!planner.restoreLoads()) {
-            planner = new SupplyPlanner(state, request, true);
+            planner = new SupplyPlanner(state, request, true, executor);
             var unused = planner.restoreLoads();
         }
-        return planner.completePlan();
+        return planner.completePlan(executor == null ? Runnable::run : executor);
     }
 
     private static IntPredicate resolveScope(GridModel model, SupplyRequest request) {
@@ -108,6 +141,12 @@ public final class SupplyPlanner {
 
     /** Returns false if the plan must start again with strict priorities. */
     private boolean restoreLoads() {
+        // A large restoration nearly always meets a rating, and its first attempt would cost a third more.
+        if (!isPriorityStrict
+                && DcLoadFlow.hasRatings(model)
+                && listStages().stream().mapToInt(List::size).sum() > MAX_OPTIMISTIC_LOAD_COUNT) {
+            return false;
+        }
         if (limiter.avoidOverloadedIslands() && !restoreStages()) {
             return false;
         }
@@ -193,11 +232,13 @@ public final class SupplyPlanner {
         phases.add(new Phase(plan.getStepsFrom(firstStep), purpose, stage, epoch));
     }
 
-    private SupplyPlan completePlan() {
+    private SupplyPlan completePlan(Executor executor) {
         limiter.setPriority(LoadPriorities.LAST);
         Interconnector interconnector = closeConnections();
-        List<SupplyPlan.PlannedOrder> orders =
-                OrderSplitter.splitPhases(new Study(state), plan.getRestrictions(), phases, limiter::findFlowStep);
+        Runnable awaitChecks = study.finishDeferredChecks();
+        StateVersion version = state.publishVersion();
+        CompletableFuture<List<SupplyPlan.PlannedOrder>> pendingOrders = CompletableFuture.supplyAsync(
+                () -> OrderSplitter.splitPhases(version.openState(), phases, limiter::findFlowStep), executor);
 
         OutageExplainer explainer = new OutageExplainer(plan, blockers, energizer, limiter, restorer);
         for (int node :
@@ -219,6 +260,9 @@ public final class SupplyPlanner {
                         "Normally closed switches that end open",
                         findAbnormallyOpenSwitches(isNodeInScope))
                 .getNotes();
+        List<Risk> risks = Risks.assessRestoration(state, study, sideEffects.markNewlyEnergized());
+        awaitChecks.run();
+        List<SupplyPlan.PlannedOrder> orders = pendingOrders.join();
         return new SupplyPlan(
                 state.getVersion(),
                 orders,
@@ -234,7 +278,7 @@ public final class SupplyPlanner {
                         .toList(),
                 effects,
                 undone,
-                Risks.assessRestoration(state, study, sideEffects.markNewlyEnergized()));
+                risks);
     }
 
     private String describeChecks() {

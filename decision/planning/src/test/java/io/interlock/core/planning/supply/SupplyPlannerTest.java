@@ -18,15 +18,21 @@ import io.interlock.core.api.schedule.SupplyPlan.Purpose;
 import io.interlock.core.api.schedule.SupplyPlan.UnsuppliedLoads;
 import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.planning.testing.OrderRunner;
 import io.interlock.core.planning.testing.RestorationTrial;
 import io.interlock.core.planning.testing.SimulatedGrid;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.StormEquipment;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -437,6 +443,31 @@ class SupplyPlannerTest {
     private void tripAndRelease(String... breakers) {
         grid.tripBreakers(breakers);
         grid.releaseSwitches(List.of(breakers));
+    }
+
+    @Test
+    void plansTheSameWithDeferredChecks() {
+        RestorationTrial trial = new RestorationTrial(GridGenerator.generate(60, 2), 3);
+        try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+            assertThat(trial.createPlan(executor)).isEqualTo(trial.createPlan());
+        }
+    }
+
+    /** The breakers' addresses are unverified, which the planner does not foresee. */
+    @Test
+    void plansAgainIfADeferredCheckFails() {
+        tripAndRelease("B2");
+        StationSetup setup =
+                new StationSetup("B", true, false, null, new TreeMap<>(Map.of("B0", 1L, "B1", 2L, "B2", 3L)));
+        grid.getInterlock().getDecider().decideReport(new EntryContent.Setups("g1", List.of(setup), List.of()));
+        SupplyPlan plan = SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null), Runnable::run);
+        assertThat(plan).isEqualTo(planGrid());
+        assertThat(plan.orders()).isEmpty();
+        assertThat(plan.unsupplied())
+                .singleElement()
+                .extracting(UnsuppliedLoads::message)
+                .asString()
+                .contains("unverified");
     }
 
     private SupplyPlan planGrid() {

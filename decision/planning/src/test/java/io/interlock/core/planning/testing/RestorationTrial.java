@@ -14,6 +14,7 @@ import io.interlock.generator.storm.Storm;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -93,6 +94,11 @@ public final class RestorationTrial {
     public SupplyPlan createPlan() {
         grid.reportPower();
         return SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null));
+    }
+
+    public SupplyPlan createPlan(Executor executor) {
+        grid.reportPower();
+        return SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null), executor);
     }
 
     /** Runs {@code firstPlan}, and a new plan after it, since sensors then show where voltage has passed unknown switches. */

@@ -30,6 +30,9 @@ import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.replica.QueryClass;
 import io.interlock.server.http.routing.Route;
 import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,10 +40,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Schedules, plans and remedies, which run on a copy of the state, and the releases that plans depend on. */
 final class PlanRoutes {
+    private static final int HELPER_THREAD_COUNT = 2;
+
     private final RouteContext context;
+
+    /**
+     * Runs parts of a whole-grid plan. Only one such plan runs at a time, which bounds the queue. The threads have the priority of
+     * queries by their name, and end when idle.
+     */
+    private final ThreadPoolExecutor planHelpers = new ThreadPoolExecutor(
+            HELPER_THREAD_COUNT,
+            HELPER_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("query-plan-", 1).daemon().factory());
 
     PlanRoutes(RouteContext context) {
         this.context = context;
+        planHelpers.allowCoreThreadTimeOut(true);
     }
 
     List<Route> createRoutes() {
@@ -68,7 +86,7 @@ final class PlanRoutes {
                         SupplyRequest.class,
                         SupplyPlan.class,
                         QueryClass.GRID_STUDY,
-                        SupplyPlanner::createPlan),
+                        (state, request) -> SupplyPlanner.createPlan(state, request, planHelpers)),
                 defineJsonRoute(
                         "/v1/remedies",
                         "Find the steps that clear the refusal of a command",
