@@ -84,4 +84,4 @@ A portable earth was refused at each of 300 stopped sources.
 **A step that must wait.** In a full storm, a source's breaker could not be opened, so the plan disconnected its load instead. The next close was refused, because that opening
 was recent. A study has no clock, so the manual and the refusal tell the operator to wait 3 s, and the benchmark does.
 
-**Open: full French storms.** With silent stations, holds and bad readings, seed 1 restores 98.85% with one override, and seed 2 [ends at a refusal](bugs/plan-beside-unknown-source.md).
+**Full French storms.** With silent stations, holds and bad readings, seed 1 restores 98.85% with one override, and seed 2 [ended at a refusal](bugs/plan-beside-unknown-source.md), whose reduced case is fixed.

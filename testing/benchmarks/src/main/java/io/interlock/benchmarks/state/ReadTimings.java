@@ -1,5 +1,6 @@
 package io.interlock.benchmarks.state;
 
+import io.interlock.generator.GridLoading;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
@@ -32,6 +33,7 @@ import org.HdrHistogram.Histogram;
 /**
  * Times the reads of a console, as thread CPU time and allocation. The state has a permit and two tags for each station, and
  * changes between the reads. Arguments: the station count, and optionally a regular expression for the reads to time.
+ * {@code -Dloading=true} adds ratings, but no measurements.
  */
 public final class ReadTimings {
     private static final com.sun.management.ThreadMXBean THREADS =
@@ -45,7 +47,8 @@ public final class ReadTimings {
 
     private ReadTimings(int stationCount, String selection) {
         this.selection = selection;
-        model = GridGenerator.generate(stationCount, 1);
+        ModelDefinition plain = GridGenerator.generate(stationCount, 1);
+ model = Boolean.getBoolean("loading") ? GridLoading.addToModel(plain) : plain;
         leader = new InProcessLeader(ModelCodec.encodeModel(model), new ModelCache(ModelCodec::decodeModel));
         for (int index = 0; index < 2 * stationCount; index++) {
             String device = drawElement(model.switches()).id();

@@ -28,6 +28,7 @@ final class StepDependencies {
     private final GridModel model;
     private final Restrictions restrictions;
     private final HoldDependencies holdDependencies;
+    private final FollowingSourceDependencies sourceDependencies;
     /** Ignores each joining of islands, so two nodes count as synchronous only if that needs no such step. */
     private final Islands islands;
     /** Follows only the joinings. */
@@ -56,6 +57,7 @@ final class StepDependencies {
         holdDependencies = new HoldDependencies(study, restrictions);
         islands = new Islands(study);
         joinedIslands = new Islands(study);
+        sourceDependencies = new FollowingSourceDependencies(graph.getSourceNodes().map(islands::findRoot));
         graph.getNodes()
                 .filter(study::isEnergized)
                 .filter(this::hasSourceOrLoad)
@@ -163,6 +165,10 @@ final class StepDependencies {
                 .distinct()
                 .toArray();
         addValues(loadingStepByIsland, IntStream.of(roots), predecessors);
+        if (model.hasFollowingSources()) {
+            boolean connectsSource = footprint.intStream().anyMatch(node -> model.hasFollowingSource(node) && !study.isEnergized(node));
+            IntStream.of(roots).forEach(root -> sourceDependencies.addClose(stepIndex, root, connectsSource, predecessors));
+        }
         if (roots.length > 1 && !step.command().synchronize()) {
             predecessors.addAll(joiningSteps);
         }

@@ -1,5 +1,6 @@
 package io.interlock.core.planning.supply;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;
 import static io.interlock.core.planning.testing.OutageTrial.listIds;
@@ -468,6 +469,47 @@ class SupplyPlannerTest {
                 .extracting(UnsuppliedLoads::message)
                 .asString()
                 .contains("unverified");
+    }
+
+    /**
+     * P and Q are live only through the silent station S. Each has a dead feeder with a load and a wind farm. The four bits of
+     * each feeder in {@code variant} add a sensor at its busbar and at its farm, make the farm's breaker unknown, and trip the load's.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0x34, 0x3c, 0x45, 0x4f, 0xac, 0xc5, 0xcc})
+    void ordersTheClosesBesideAFarmWithAnUnknownBreaker(int variant) {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .selectStation("S").addSource("G", "g").addBreaker("G0", "g", "s", CLOSED)
+                .selectStation("P").addSensor("VP", "P.bus").addLoad("DP", "P.bus").addLine("SP", "s", "P.bus")
+                .selectStation("Q").addLine("PQ", "P.bus", "Q.bus");
+        Map<String, Integer> bitsByStation = new TreeMap<>(Map.of("P", variant, "Q", variant >> 4));
+        bitsByStation.forEach((id, bits) -> {
+            builder.selectStation(id)
+                    .addBreaker(id + "0", id + ".bus", id + ".feeder", CLOSED)
+                    .addBreaker(id + "W", id + ".feeder", id + ".farm", CLOSED)
+                    .addFollowingSource("W" + id, id + ".farm")
+                    .addBreaker(id + "F", id + ".feeder", id + ".load", CLOSED)
+                    .addLoad("F" + id, id + ".load");
+            if ((bits & 1) != 0) {
+                builder.addSensor("V1" + id, id + ".feeder");
+            }
+            if ((bits & 2) != 0) {
+                builder.addSensor("V2" + id, id + ".farm");
+            }
+        });
+        SimulatedGrid island = new SimulatedGrid(builder.buildDefinition());
+        bitsByStation.forEach((id, bits) -> {
+            List<String> tripped = (bits & 8) != 0 ? List.of(id + "0", id + "F") : List.of(id + "0");
+            island.tripBreakers(tripped.toArray(String[]::new));
+            island.releaseSwitches(tripped);
+            if ((bits & 4) != 0) {
+                island.getInterlock().changePoint(id + "W", PointValue.BAD_QUALITY);
+            }
+        });
+        island.silenceStations(List.of("S"));
+        island.getInterlock().advanceTime(3_000, "S");
+        OrderRunner.runOrders(island, SupplyPlanner.createPlan(island.getState(), new SupplyRequest(null, null)), variant);
+        assertThat(island.listLiveLoads()).contains("FP", "FQ");
     }
 
     private SupplyPlan planGrid() {
