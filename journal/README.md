@@ -77,6 +77,7 @@ One file for each design decision, with the options that were tried, and one for
 
 - [Plans, and the first use of a view](plans.md)
 - [Supply plans](supply-plans.md)
+- [Supply plans within capacities and ratings](planning-limits.md)
 - [Switching orders](switching-orders.md)
 - [Alarms, movements and shadow observations](supervision.md)
 - [Alarm life cycle](alarm-life-cycle.md)

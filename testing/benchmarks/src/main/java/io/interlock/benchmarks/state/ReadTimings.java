@@ -1,6 +1,5 @@
 package io.interlock.benchmarks.state;
 
-import io.interlock.generator.GridLoading;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
@@ -19,6 +18,7 @@ import io.interlock.core.planning.outage.Planner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.generator.GridGenerator;
+import io.interlock.generator.GridLoading;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.http.SearchHit;
 import java.lang.management.ManagementFactory;
@@ -48,7 +48,7 @@ public final class ReadTimings {
     private ReadTimings(int stationCount, String selection) {
         this.selection = selection;
         ModelDefinition plain = GridGenerator.generate(stationCount, 1);
- model = Boolean.getBoolean("loading") ? GridLoading.addToModel(plain) : plain;
+        model = Boolean.getBoolean("loading") ? GridLoading.addToModel(plain) : plain;
         leader = new InProcessLeader(ModelCodec.encodeModel(model), new ModelCache(ModelCodec::decodeModel));
         for (int index = 0; index < 2 * stationCount; index++) {
             String device = drawElement(model.switches()).id();

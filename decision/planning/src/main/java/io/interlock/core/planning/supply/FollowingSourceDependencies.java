@@ -1,14 +1,15 @@
 package io.interlock.core.planning.supply;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+
 /**
  * Orders the closes in an island that has no certain source around each one that may connect a grid-following source. That
  * source may then be the island's only one, so UNPROVEN_ISLAND can refuse another close, or their permits can conflict.

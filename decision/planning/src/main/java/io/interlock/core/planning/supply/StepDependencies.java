@@ -57,7 +57,8 @@ final class StepDependencies {
         holdDependencies = new HoldDependencies(study, restrictions);
         islands = new Islands(study);
         joinedIslands = new Islands(study);
-        sourceDependencies = new FollowingSourceDependencies(graph.getSourceNodes().map(islands::findRoot));
+        sourceDependencies =
+                new FollowingSourceDependencies(graph.getSourceNodes().map(islands::findRoot));
         graph.getNodes()
                 .filter(study::isEnergized)
                 .filter(this::hasSourceOrLoad)
@@ -166,8 +167,10 @@ final class StepDependencies {
                 .toArray();
         addValues(loadingStepByIsland, IntStream.of(roots), predecessors);
         if (model.hasFollowingSources()) {
-            boolean connectsSource = footprint.intStream().anyMatch(node -> model.hasFollowingSource(node) && !study.isEnergized(node));
-            IntStream.of(roots).forEach(root -> sourceDependencies.addClose(stepIndex, root, connectsSource, predecessors));
+            boolean connectsSource =
+                    footprint.intStream().anyMatch(node -> model.hasFollowingSource(node) && !study.isEnergized(node));
+            IntStream.of(roots)
+                    .forEach(root -> sourceDependencies.addClose(stepIndex, root, connectsSource, predecessors));
         }
         if (roots.length > 1 && !step.command().synchronize()) {
             predecessors.addAll(joiningSteps);

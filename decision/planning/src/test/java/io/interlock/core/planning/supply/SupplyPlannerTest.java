@@ -1,6 +1,5 @@
 package io.interlock.core.planning.supply;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;
 import static io.interlock.core.planning.testing.OutageTrial.listIds;
@@ -38,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Four stations, each with a load on its busbar. S has an earthing switch.
@@ -479,9 +479,15 @@ class SupplyPlannerTest {
     @ValueSource(ints = {0x34, 0x3c, 0x45, 0x4f, 0xac, 0xc5, 0xcc})
     void ordersTheClosesBesideAFarmWithAnUnknownBreaker(int variant) {
         TestNetworkBuilder builder = new TestNetworkBuilder()
-                .selectStation("S").addSource("G", "g").addBreaker("G0", "g", "s", CLOSED)
-                .selectStation("P").addSensor("VP", "P.bus").addLoad("DP", "P.bus").addLine("SP", "s", "P.bus")
-                .selectStation("Q").addLine("PQ", "P.bus", "Q.bus");
+                .selectStation("S")
+                .addSource("G", "g")
+                .addBreaker("G0", "g", "s", CLOSED)
+                .selectStation("P")
+                .addSensor("VP", "P.bus")
+                .addLoad("DP", "P.bus")
+                .addLine("SP", "s", "P.bus")
+                .selectStation("Q")
+                .addLine("PQ", "P.bus", "Q.bus");
         Map<String, Integer> bitsByStation = new TreeMap<>(Map.of("P", variant, "Q", variant >> 4));
         bitsByStation.forEach((id, bits) -> {
             builder.selectStation(id)
@@ -508,7 +514,8 @@ class SupplyPlannerTest {
         });
         island.silenceStations(List.of("S"));
         island.getInterlock().advanceTime(3_000, "S");
-        OrderRunner.runOrders(island, SupplyPlanner.createPlan(island.getState(), new SupplyRequest(null, null)), variant);
+        OrderRunner.runOrders(
+                island, SupplyPlanner.createPlan(island.getState(), new SupplyRequest(null, null)), variant);
         assertThat(island.listLiveLoads()).contains("FP", "FQ");
     }
 

@@ -26,6 +26,7 @@ import io.interlock.core.planning.ScheduleChecker;
 import io.interlock.core.planning.testing.OrderRunner;
 import io.interlock.core.planning.testing.RestorationTrial;
 import io.interlock.core.planning.testing.SimulatedGrid;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.GridLoading;
 import java.util.List;
@@ -121,6 +122,13 @@ class SupplyRatingsTest {
         assertThat(plan.orders())
                 .flatExtracting(SupplyPlan.PlannedOrder::overrides)
                 .isEmpty();
+    }
+
+    @Test
+    void runsThePlanOfAStormWithUnknownSwitches() {
+        RestorationTrial trial = new RestorationTrial(GridLoading.addToModel(GridGenerator.generate(40, 1)), 31);
+        SupplyPlan plan = trial.createPlan();
+        KnownBugs.expectFailure("planned-step-overloads", () -> OrderRunner.runOrders(trial.getGrid(), plan, 31));
     }
 
     /** Two lines of 100 MW each lead from A to B. There, D1 has 60 MW or, if D2 has more than that, nothing. */
