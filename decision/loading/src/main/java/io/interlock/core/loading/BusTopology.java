@@ -3,11 +3,13 @@ package io.interlock.core.loading;
 import static io.interlock.core.model.IdIndex.ABSENT;
 
 import io.interlock.core.loading.Factorization.Border;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.ejml.dense.row.CommonOps_DDRM;
  */
 final class BusTopology {
     /** Beyond this rank or number of yards, a new factorization costs less than a few more solutions. */
-    private static final int MAX_RANK = 64;
+    private static final int MAX_RANK = 96;
 
     private static final int MAX_CHANGED_YARD_COUNT = 256;
 
@@ -75,10 +77,8 @@ final class BusTopology {
 
     /** Returns the angles for {@code injections[index]} MW at {@code terminals[index]}. */
     TerminalAngles solveAngles(int[] terminals, double[] injections) {
-        double[] busAngles = base.solveAngles(terminals, injections);
-        TerminalAngles angles = new TerminalAngles(base.terminalBuses, busAngles);
         if (rank == 0) {
-            return angles;
+            return new TerminalAngles(base, base.solveAngles(terminals, injections));
         }
         List<Border> borders = new ArrayList<>(rank);
         changedYards.values().forEach(partition -> borders.addAll(base.getBorders(partition)));
@@ -86,7 +86,10 @@ final class BusTopology {
         cellBorders.defaultReturnValue(ABSENT);
         DMatrixRMaj rightSide = new DMatrixRMaj(rank, 1);
         for (int row = 0; row < rank; row++) {
-            rightSide.set(row, -multiplyRow(borders.get(row), busAngles));
+            // The matrix is symmetric, so a border's response stands for a solution of the injections.
+            rightSide.set(
+                    row,
+                    -multiplyVectors(terminals, injections, borders.get(row).response()));
             for (int terminal : borders.get(row).cell()) {
                 cellBorders.put(terminal, row);
             }
@@ -102,16 +105,19 @@ final class BusTopology {
                 || !Double.isFinite(CommonOps_DDRM.elementSum(solution))) {
             return factorizeAgain().solveAngles(terminals, injections);
         }
+        IntArrayList allTerminals = new IntArrayList(terminals);
+        DoubleArrayList allInjections = new DoubleArrayList(injections);
         for (int row = 0; row < rank; row++) {
-            double factor = solution.get(row);
-            double[] response = borders.get(row).response();
-            for (int bus = 0; bus < busAngles.length; bus++) {
-                busAngles[bus] -= factor * response[bus];
-            }
-            for (int terminal : borders.get(row).cell()) {
-                angles.addOffset(terminal, factor);
+            allTerminals.addElements(allTerminals.size(), borders.get(row).terminals());
+            for (double weight : borders.get(row).weights()) {
+                allInjections.add(-solution.get(row) * weight);
             }
         }
+        TerminalAngles angles =
+                new TerminalAngles(base, base.solveAngles(allTerminals.toIntArray(), allInjections.toDoubleArray()));
+        cellBorders
+                .int2IntEntrySet()
+                .forEach(entry -> angles.addOffset(entry.getIntKey(), solution.get(entry.getIntValue())));
         return angles;
     }
 
@@ -119,9 +125,11 @@ final class BusTopology {
         DMatrixRMaj complement = new DMatrixRMaj(rank, rank);
         for (int row = 0; row < rank; row++) {
             Border border = borders.get(row);
-            for (int column = 0; column < rank; column++) {
-                complement.add(
-                        row, column, -multiplyRow(border, borders.get(column).response()));
+            for (int other = 0; other <= row; other++) {
+                Border otherBorder = borders.get(other);
+                double product = multiplyVectors(otherBorder.terminals(), otherBorder.weights(), border.response());
+                complement.add(row, other, -product);
+                complement.add(other, row, other == row ? 0 : -product);
             }
             for (int index = 0; index < border.terminals().length; index++) {
                 int column = cellBorders.get(border.terminals()[index]);
@@ -138,10 +146,10 @@ final class BusTopology {
         return complement;
     }
 
-    private double multiplyRow(Border border, double[] busAngles) {
+    private double multiplyVectors(int[] terminals, double[] weights, double[] busAngles) {
         double sum = 0;
-        for (int index = 0; index < border.terminals().length; index++) {
-            sum += border.weights()[index] * busAngles[base.terminalBuses[border.terminals()[index]]];
+        for (int index = 0; index < terminals.length; index++) {
+            sum += weights[index] * busAngles[base.terminalBuses[terminals[index]]];
         }
         return sum;
     }

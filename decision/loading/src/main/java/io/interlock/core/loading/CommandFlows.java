@@ -19,7 +19,10 @@ final class CommandFlows {
     /** An edge that carries less is on a spur, open or dead, so the yards behind it belong to the same surroundings. */
     private static final double SPUR_SHARE = 3.1e-4;
 
-    private static final int MAX_YARD_COUNT = 256;
+    /** An edge that carries more belongs to the surroundings, even if that is no violation of its rating. */
+    private static final double MAIN_PATH_SHARE = 0.153;
+
+    private static final int MAX_YARD_COUNT = 128;
 
     /** A smaller transfer is a rounding error. */
     private static final double MIN_TRANSFER_MW = 1e-3;
@@ -31,7 +34,7 @@ final class CommandFlows {
     final double transferMw;
 
     /** The edges that carry {@link #MIN_SHARE} of the transfer, or whose change can be a violation. */
-    final IntList changedEdges = new IntArrayList();
+    final IntList changedEdges;
 
     private final @Nullable FlowCase before;
     private final FlowNetwork network;
@@ -46,14 +49,11 @@ final class CommandFlows {
             maxChangeMw = Math.max(maxChangeMw, getChangeMw(terminal));
         }
         transferMw = maxChangeMw;
-        double minChangeMw = Math.max(MIN_TRANSFER_MW, MIN_SHARE * transferMw);
-        for (int edge : network.edges) {
-            double changeMw = getChangeMw(edge);
-            // Half the limit includes the changes that rounding could take over the limit.
-            if (changeMw > minChangeMw || changeMw > BranchLoading.MIN_INCREASE / 2 * network.ratingsMw[edge]) {
-                changedEdges.add(edge);
-            }
-        }
+        // Half the limit includes the changes that rounding could take over it.
+        changedEdges = after.change.listChangedEdges(
+                before == null ? null : before.change,
+                Math.max(MIN_TRANSFER_MW, MIN_SHARE * transferMw),
+                BranchLoading.MIN_INCREASE / 2);
     }
 
     /** Returns the magnitude of the change at {@code terminal}. */
@@ -89,7 +89,12 @@ final class CommandFlows {
                     int neighbor = network.yards[network.partners[terminal]];
                     double changeMw = getChangeMw(terminal);
                     yards.add(neighbor);
-                    if ((changeMw > MIN_SHARE * transferMw
+                    if ((changeMw
+                                            > Math.min(
+                                                    MAIN_PATH_SHARE * transferMw,
+                                                    Math.max(
+                                                            MIN_SHARE * transferMw,
+                                                            BranchLoading.MIN_INCREASE * network.ratingsMw[terminal]))
                                     || changeMw < Math.max(SPUR_SHARE * transferMw, MIN_TRANSFER_MW))
                             && queuedYards.add(neighbor)) {
                         queue.add(neighbor);

@@ -8,8 +8,6 @@ import io.interlock.core.loading.LoadingVerdict.DoubtKind;
 import io.interlock.core.model.PowerPoints;
 import io.interlock.core.model.PowerReadings.Quality;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -19,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class DataQuality {
     /** Losses and errors of transducers may leave this share of the power through a bus unexplained, beside the deadbands. */
     private static final double MAX_MISMATCH_SHARE = 0.05;
+
+    /** Resolution and noise add to the deadband of a gateway. */
+    private static final double DEADBAND_FACTOR = 1.5;
 
     private final DcLoadFlow flow;
     private final FlowNetwork network;
@@ -75,13 +76,23 @@ final class DataQuality {
         return Math.abs(sumMw) > toleranceMw ? sumMw : 0;
     }
 
-    /** Returns whether the measurements show that nothing flows between two {@code sides}. The smaller one has the smaller error. */
+    /** Returns whether both ends of the edge of {@code terminal} are measured, and differ by more than their errors and the losses. */
+    boolean hasEndMismatch(int terminal) {
+        double powerMw = present.measurements.applyAsDouble(terminal);
+        return Math.abs(powerMw + present.measurements.applyAsDouble(network.partners[terminal]))
+                > 2 * getDeadbandMw(terminal) + MAX_MISMATCH_SHARE * Math.abs(powerMw);
+    }
+
+    /** Returns whether the measurements of either of two {@code sides} show that nothing flows between them. */
     boolean showsNoFlow(List<IntList> sides) {
-        IntList side = Collections.min(sides, Comparator.comparingInt(IntList::size));
-        return Math.abs(side.intStream()
-                        .mapToDouble(present::findEdgeMeasurementMw)
-                        .sum())
-                <= side.intStream().mapToDouble(this::getDeadbandMw).sum();
+        int minSize = Math.min(sides.get(0).size(), sides.get(1).size());
+        // A larger side has a larger error.
+        return sides.stream()
+                .filter(side -> side.size() == minSize)
+                .anyMatch(side -> Math.abs(side.intStream()
+                                .mapToDouble(present::findEdgeMeasurementMw)
+                                .sum())
+                        <= side.intStream().mapToDouble(this::getDeadbandMw).sum());
     }
 
     /** Returns whether a measurement shows that {@code terminal} is energized. */
@@ -90,8 +101,9 @@ final class DataQuality {
     }
 
     private double getDeadbandMw(int terminal) {
-        return points.getDeadbandMw(
-                network.points[network.points[terminal] == ABSENT ? network.partners[terminal] : terminal]);
+        return DEADBAND_FACTOR
+                * points.getDeadbandMw(
+                        network.points[network.points[terminal] == ABSENT ? network.partners[terminal] : terminal]);
     }
 
     /** Returns the most that {@code edge} can carry now: its rating, or what the other equipment at one of its ends can. */

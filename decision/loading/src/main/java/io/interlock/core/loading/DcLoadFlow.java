@@ -98,9 +98,31 @@ public final class DcLoadFlow {
 
     /** Returns the flows for the same measurements, if the switches are really in {@code positions}. A scenario must repeat those. */
     DcLoadFlow assumePositions(Scenario positions) {
-        BusTopology topology = present.topology.replaceYards(listPartitions(positions));
+        return assumePartitions(listPartitions(positions));
+    }
+
+    DcLoadFlow assumePartitions(List<YardBuses> partitions) {
         return new DcLoadFlow(
-                state, readings, new TopologySnapshot(snapshot.version(), topology), present.measurements);
+                state,
+                readings,
+                new TopologySnapshot(snapshot.version(), present.topology.replaceYards(partitions)),
+                present.measurements);
+    }
+
+    /** Returns the flows with {@code powersMw}, by terminal, instead of those measurements. */
+    DcLoadFlow replaceMeasurements(Int2DoubleMap powersMw) {
+        return new DcLoadFlow(
+                state,
+                readings,
+                snapshot,
+                terminal -> powersMw.containsKey(terminal)
+                        ? powersMw.get(terminal)
+                        : present.measurements.applyAsDouble(terminal));
+    }
+
+    /** The result cannot be extended by a trip. */
+    FlowCase solvePartition(YardBuses partition) {
+        return new FlowCase(this, new Scenario(), solveChange(List.of(partition), Int2DoubleMaps.EMPTY_MAP));
     }
 
     /** Returns the present MW from the node into the equipment at the power point {@code point}. */
@@ -150,7 +172,7 @@ public final class DcLoadFlow {
                         yard,
                         partitions
                                 .getOrDefault(yard, present.topology.getBuses(yard))
-                                .detachTerminal(terminal - network.firstTerminals[yard]));
+                                .separateTerminals(index -> index == terminal - network.firstTerminals[yard]));
             }
         }
         return partitions.values().stream()

@@ -25,6 +25,9 @@ final class Factorization {
     final int[] terminalBuses;
     final int busCount;
 
+    /** The buses at both ends of each element of {@link FlowNetwork#edges}. */
+    final int[] edgeBuses;
+
     private final DMatrixSparseCSC lower;
     private final DMatrixSparseCSC upper;
     private final int[] pivots;
@@ -51,6 +54,11 @@ final class Factorization {
             count += partition.busCount;
         }
         busCount = count;
+        edgeBuses = new int[2 * network.edges.length];
+        for (int index = 0; index < network.edges.length; index++) {
+            edgeBuses[2 * index] = terminalBuses[network.edges[index]];
+            edgeBuses[2 * index + 1] = terminalBuses[network.partners[network.edges[index]]];
+        }
         LuUpLooking_DSCC decomposition = new LuUpLooking_DSCC(null);
         if (!decomposition.decompose(assembleMatrix())) {
             throw new IllegalStateException(
@@ -100,9 +108,21 @@ final class Factorization {
         for (int index = 0; index < terminals.length; index++) {
             angles[pivots[terminalBuses[terminals[index]]]] += injections[index];
         }
-        TriangularSolver_DSCC.solveL(lower, angles);
+        solveLower(angles);
         TriangularSolver_DSCC.solveU(upper, angles);
         return angles;
+    }
+
+    /** As {@link TriangularSolver_DSCC#solveL}, but it skips zeros, of which most right-hand sides consist. The diagonal is 1. */
+    private void solveLower(double[] values) {
+        for (int column = 0; column < busCount; column++) {
+            double value = values[column];
+            for (int slot = value == 0 ? Integer.MAX_VALUE : lower.col_idx[column] + 1;
+                    slot < lower.col_idx[column + 1];
+                    slot++) {
+                values[lower.nz_rows[slot]] -= lower.nz_values[slot] * value;
+            }
+        }
     }
 
     /** Returns the number of borders for {@code partition}, without solving for them. */

@@ -1,6 +1,6 @@
 package io.interlock.core.loading;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -89,32 +89,26 @@ public final class FlowCase {
 
     /** {@code reference} gives the flows before, or is null for the present ones. */
     private List<BranchLoading> listOverloads(@Nullable FlowCase reference) {
-        List<BranchLoading> overloads = new ArrayList<>();
-        for (int edge : network.edges) {
-            if (Math.abs(getChangeMw(edge, reference)) > BranchLoading.MIN_INCREASE * network.ratingsMw[edge]) {
-                BranchLoading loading = getEdgeLoading(edge, reference);
-                if (loading.isViolation()) {
-                    overloads.add(loading);
-                }
-            }
-        }
         Set<Integer> branches = new HashSet<>();
-        return overloads.stream()
+        return change.listChangedEdges(
+                        reference == null ? null : reference.change,
+                        Double.POSITIVE_INFINITY,
+                        BranchLoading.MIN_INCREASE / 2)
+                .intStream()
+                .mapToObj(edge -> getEdgeLoading(edge, reference))
+                .filter(BranchLoading::isViolation)
                 .sorted(HIGHEST_FIRST)
                 .filter(loading -> branches.add(loading.branch()))
                 .toList();
     }
 
-    /** Returns whether an edge whose flow the scenario changes is then about at its rating, or above. */
-    boolean hasChangedOverload() {
-        for (int edge : network.edges) {
-            double ratingMw = network.ratingsMw[edge];
-            if (Math.abs(change.getChangeMw(edge)) > BranchLoading.MIN_INCREASE / 2 * ratingMw
-                    && change.getEdgeFlowMw(edge) > ratingMw) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns whether an edge that the scenario changes, or one of {@code furtherEdges}, is then above its rating. */
+    boolean hasOverload(IntList furtherEdges) {
+        return IntStream.concat(
+                        change.listChangedEdges(null, Double.POSITIVE_INFINITY, BranchLoading.MIN_INCREASE / 2)
+                                .intStream(),
+                        furtherEdges.intStream())
+                .anyMatch(edge -> change.getEdgeFlowMw(edge) > network.ratingsMw[edge]);
     }
 
     double getChangeMw(int terminal, @Nullable FlowCase reference) {

@@ -6,9 +6,12 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What new partitions of some yards, and further loads, do to {@link PresentFlows}. Only the change is computed, so losses, phase
@@ -21,13 +24,14 @@ final class FlowChange {
     final BitSet lostTerminals = new BitSet();
     final BitSet gainedTerminals = new BitSet();
 
-    /** Whether the merges involve more than one bus that has a supply. */
+    /** Whether the merges connect two buses that have a supply. */
     final boolean closesLoop;
 
     private final FlowNetwork network;
     private final Int2DoubleOpenHashMap injectionsMw = new Int2DoubleOpenHashMap();
     private final Int2DoubleOpenHashMap loadChangesMw = new Int2DoubleOpenHashMap();
     private final TerminalAngles angles;
+    private float @Nullable [] edgeChangesMw;
 
     /**
      * Solves the change.
@@ -52,24 +56,23 @@ final class FlowChange {
                 .filter(entry -> supply.isSupplied(entry.getIntKey()))
                 .forEach(entry -> addLoad(entry.getIntKey(), entry.getDoubleValue()));
         IntList mergedTerminals = new IntArrayList();
-        int mergedBusCount = 0;
+
         for (YardBuses partition : partitions) {
             YardBuses previous = present.topology.getBuses(partition.yard);
             for (int bus = 0; bus < previous.busCount; bus++) {
-                if (countOtherBuses(previous, bus, partition, false) > 1) {
+                if (countOtherBuses(previous, bus, partition) > 1) {
                     injectSplitFlows(previous.listTerminals(network, bus));
                 }
             }
             for (int bus = 0; bus < partition.busCount; bus++) {
-                if (countOtherBuses(partition, bus, previous, false) > 1) {
-                    mergedBusCount += countOtherBuses(partition, bus, previous, true);
+                if (countOtherBuses(partition, bus, previous) > 1) {
+
                     mergedTerminals.addAll(partition.listTerminals(network, bus));
                 }
             }
         }
-        // A pick-up closes no loop, so it needs no angles.
-        closesLoop = mergedBusCount > 1;
-        Int2DoubleMap offsets = closesLoop ? injectAngleOffsets(mergedTerminals) : new Int2DoubleOpenHashMap();
+        Int2DoubleMap offsets = injectAngleOffsets(mergedTerminals, supply);
+        closesLoop = !offsets.isEmpty();
         injectionsMw.keySet().removeIf(terminal -> lostTerminals.get(terminal));
         angles = topology.solveAngles(injectionsMw);
         offsets.int2DoubleEntrySet().forEach(entry -> angles.addOffset(entry.getIntKey(), entry.getDoubleValue()));
@@ -84,6 +87,34 @@ final class FlowChange {
         }
         return loadChangesMw.get(terminal)
                 + (network.capacitiesMw[terminal] > 0 ? network.shunts[terminal] * angles.getAngle(terminal) : 0);
+    }
+
+    /** Returns the edges whose change differs from that of {@code reference}, or else 0, by {@code minChangeMw} or by {@code minShare} of their rating. */
+    IntList listChangedEdges(@Nullable FlowChange reference, double minChangeMw, double minShare) {
+        float[] changesMw = getEdgeChanges();
+        float[] referenceMw = reference == null ? null : reference.getEdgeChanges();
+        float absoluteLimitMw = (float) minChangeMw;
+        float relativeLimit = (float) minShare;
+        IntList edges = new IntArrayList();
+        for (int index = 0; index < changesMw.length; index++) {
+            float changeMw = Math.abs(referenceMw == null ? changesMw[index] : changesMw[index] - referenceMw[index]);
+            if (changeMw > absoluteLimitMw || changeMw > relativeLimit * network.edgeRatingsMw[index]) {
+                edges.add(network.edges[index]);
+            }
+        }
+        return edges;
+    }
+
+    private float[] getEdgeChanges() {
+        if (edgeChangesMw == null) {
+            float[] changesMw = angles.computeEdgeFlowsMw(network);
+            lostTerminals.stream()
+                    .map(terminal -> network.edgeIndices[terminal])
+                    .filter(index -> index != ABSENT)
+                    .forEach(index -> changesMw[index] = (float) getChangeMw(network.edges[index]));
+            edgeChangesMw = changesMw;
+        }
+        return edgeChangesMw;
     }
 
     double getFlowMw(int terminal) {
@@ -136,11 +167,10 @@ final class FlowChange {
     }
 
     /** Returns the number of buses of {@code other} that share a terminal with {@code bus}. */
-    private int countOtherBuses(YardBuses partition, int bus, YardBuses other, boolean needsSupply) {
+    private int countOtherBuses(YardBuses partition, int bus, YardBuses other) {
         BitSet buses = new BitSet();
         for (int index = 0; index < partition.buses.length; index++) {
-            if (partition.buses[index] == bus
-                    && (!needsSupply || present.supply.isSupplied(network.firstTerminals[partition.yard] + index))) {
+            if (partition.buses[index] == bus) {
                 buses.set(other.buses[index]);
             }
         }
@@ -168,21 +198,33 @@ final class FlowChange {
     }
 
     /** On a merged bus, the unknown is the new angle itself. So each terminal's change has its present angle as a negative offset. */
-    private Int2DoubleMap injectAngleOffsets(IntList mergedTerminals) {
+    private Int2DoubleMap injectAngleOffsets(IntList mergedTerminals, BusSupply supply) {
         Int2DoubleMap offsets = new Int2DoubleOpenHashMap();
-        TerminalAngles presentAngles = present.getFittedAngles();
-        mergedTerminals
-                .intStream()
-                .filter(terminal -> present.supply.isSupplied(terminal) && !lostTerminals.get(terminal))
-                .forEach(terminal -> {
-                    double offset = -presentAngles.getAngle(terminal);
-                    offsets.put(terminal, offset);
-                    injectionsMw.addTo(terminal, -(network.susceptances[terminal] + network.shunts[terminal]) * offset);
-                    if (network.partners[terminal] != ABSENT) {
-                        injectionsMw.addTo(network.partners[terminal], network.susceptances[terminal] * offset);
-                    }
-                });
+        IntSet mergedSet = new IntOpenHashSet(mergedTerminals);
+        BitSet visited = new BitSet();
+        for (int index = 0; index < mergedTerminals.size(); index++) {
+            // The buses that are merged with each other, or with the same dead island, need a common reference.
+            IntList group = supply.listIsland(
+                    mergedTerminals.getInt(index),
+                    visited,
+                    terminal -> mergedSet.contains(terminal) || gainedTerminals.get(terminal));
+            group.removeIf(terminal -> !present.supply.isSupplied(terminal) || lostTerminals.get(terminal));
+            if (!group.isEmpty() && !present.listBusTerminals(group.getInt(0)).containsAll(group)) {
+                double[] presentAngles = present.computeAngles(group);
+                for (int member = 0; member < group.size(); member++) {
+                    injectOffset(group.getInt(member), -presentAngles[member]);
+                    offsets.put(group.getInt(member), -presentAngles[member]);
+                }
+            }
+        }
         return offsets;
+    }
+
+    private void injectOffset(int terminal, double offset) {
+        injectionsMw.addTo(terminal, -(network.susceptances[terminal] + network.shunts[terminal]) * offset);
+        if (network.partners[terminal] != ABSENT) {
+            injectionsMw.addTo(network.partners[terminal], network.susceptances[terminal] * offset);
+        }
     }
 
     private static double sumValues(double[] values) {

@@ -73,6 +73,14 @@ final class FlowNetwork {
     /** One terminal of each edge. It has a power point. */
     final int[] edges;
 
+    /** By index in {@link #edges}, for the scans of all edges. */
+    final double[] edgeSusceptances;
+
+    final float[] edgeRatingsMw;
+
+    /** By terminal: the index of its edge in {@link #edges}, or {@code ABSENT}. */
+    final int[] edgeIndices;
+
     /** The terminals of the grid-forming sources. */
     final int[] sources;
 
@@ -168,6 +176,16 @@ final class FlowNetwork {
         edges = IntStream.range(0, terminalCount)
                 .filter(terminal -> partners[terminal] != ABSENT && getEdge(terminal) == terminal)
                 .toArray();
+        edgeSusceptances =
+                IntStream.of(edges).mapToDouble(edge -> susceptances[edge]).toArray();
+        edgeRatingsMw = new float[edges.length];
+        edgeIndices = new int[terminalCount];
+        Arrays.fill(edgeIndices, ABSENT);
+        for (int index = 0; index < edges.length; index++) {
+            edgeRatingsMw[index] = (float) ratingsMw[edges[index]];
+            edgeIndices[edges[index]] = index;
+            edgeIndices[partners[edges[index]]] = index;
+        }
     }
 
     /** Returns the element of {@link #edges} for either terminal of an edge. */

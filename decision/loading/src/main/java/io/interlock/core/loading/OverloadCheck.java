@@ -5,6 +5,7 @@ import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.loading.LoadingVerdict.Doubt;
 import io.interlock.core.loading.LoadingVerdict.DoubtKind;
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -77,7 +78,13 @@ public final class OverloadCheck {
         CommandFlows alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
         IntSet surroundings = alone.listSurroundings();
         DcLoadFlow corrected = LaggingMeasurements.correctFlows(flow, surroundings, options.hasJustMoved());
+        YardBuses before = flow.present.topology.getBuses(yard);
+        YardBuses after = partitions.isEmpty() ? before : partitions.getFirst();
+        if (command.isClose()) {
+            addHiddenPickUps(before, after, new DataQuality(flow));
+        }
         if (corrected != flow) {
+            addUncorrectedCase(alone, surroundings);
             flow = corrected;
             alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
         }
@@ -89,14 +96,28 @@ public final class OverloadCheck {
                 options.countsDistantPermits()
                         ? IntStream.concat(nearDevices, IntStream.of(state.listOutstandingDevices()))
                         : nearDevices);
-        new PermitSubsets(flow, scenario, devices, (subset, after) -> addPermitCase(subset, after, quality))
+        IntList ownEdges = IntArrayList.toList(IntStream.concat(
+                alone.changedEdges.intStream(),
+                surroundings
+                        .intStream()
+                        .flatMap(nearYard ->
+                                IntStream.range(network.firstTerminals[nearYard], network.firstTerminals[nearYard + 1]))
+                        .filter(terminal -> !devices.isEmpty()
+                                && network.partners[terminal] != IdIndex.ABSENT
+                                && Math.abs(flow.present.findEdgeMeasurementMw(terminal))
+                                        > network.ratingsMw[terminal])));
+        int nearCount = (int) devices.intStream()
+                .filter(device -> surroundings.contains(network.getSwitchYard(device)))
+                .count();
+        new PermitSubsets(
+                        flow,
+                        scenario,
+                        devices,
+                        nearCount,
+                        (subset, result) -> addPermitCase(subset, result, ownEdges, quality))
                 .solveSubsets(alone);
-
-        YardBuses before = flow.present.topology.getBuses(yard);
-        YardBuses after = partitions.isEmpty() ? before : partitions.getFirst();
         if (command.isClose()) {
             addUnknownOpenCase(alone, quality);
-            addHiddenPickUps(before, after, quality);
         }
         List<LoadingVerdict.Overload> overloads = findings.listOverloads();
         return new LoadingVerdict(
@@ -117,9 +138,20 @@ public final class OverloadCheck {
                 .limit(MAX_PERMIT_COUNT));
     }
 
-    /** The flows without the command are needed only if a branch is overloaded with it. */
-    private void addPermitCase(IntList devices, FlowCase after, DataQuality quality) {
-        if (after.hasChangedOverload()) {
+    /** A correction for lag takes unknown switches as closed. If one is open, the measurements may be right as they are. */
+    private void addUncorrectedCase(CommandFlows alone, IntSet surroundings) {
+        DataQuality quality = new DataQuality(flow);
+        surroundings
+                .intStream()
+                .mapToObj(quality::findUnknownSwitch)
+                .filter(doubt -> doubt != null)
+                .findFirst()
+                .ifPresent(doubt -> findings.addCase(alone, quality, command.isClose(), IntList.of(), doubt));
+    }
+
+    /** The flows without the command are solved only if a branch that it may affect is overloaded with it. */
+    private void addPermitCase(IntList devices, FlowCase after, IntList ownEdges, DataQuality quality) {
+        if (after.hasOverload(ownEdges)) {
             FlowCase before = flow.solveScenario(PermitSubsets.addPermits(state, new Scenario(), devices));
             findings.addCase(new CommandFlows(after, before, yard), quality, command.isClose(), devices, null);
         }
@@ -159,23 +191,41 @@ public final class OverloadCheck {
                     || !flow.present.supply.isSupplied(side.getInt(0))) {
                 continue;
             }
-            IntList region = flow.present.supply.listIsland(
+            IntList otherSide = sides.get(1 - index);
+            BitSet otherIsland = new BitSet();
+            var unused = certainSupply.listIsland(
+                    otherSide.getInt(0), otherIsland, terminal -> !certainSupply.isSupplied(terminal));
+            BitSet region = new BitSet();
+            IntList terminals = flow.present.supply.listIsland(
                     side.getInt(0),
-                    new BitSet(),
-                    terminal -> !quality.carriesPower(terminal) && !certainSupply.isSupplied(terminal));
-            double loadMw = region.intStream()
-                    .mapToDouble(terminal -> network.loadsMw[terminal])
-                    .sum();
-            Doubt doubt = region.intStream()
-                    .mapToObj(terminal -> quality.findUnknownSwitch(network.yards[terminal]))
-                    .filter(candidate -> candidate != null)
-                    .findFirst()
-                    .orElse(null);
-            if (doubt != null && loadMw != 0) {
-                Scenario pickUp = new Scenario()
-                        .addLoad(network.points[sides.get(1 - index).getInt(0)], loadMw);
+                    region,
+                    terminal -> !quality.carriesPower(terminal)
+                            && !certainSupply.isSupplied(terminal)
+                            && !otherIsland.get(terminal)
+                            && !otherSide.contains(terminal));
+            List<YardBuses> cuts = terminals
+                    .intStream()
+                    .map(terminal -> network.yards[terminal])
+                    .distinct()
+                    .mapToObj(flow.present.topology::getBuses)
+                    .filter(partition -> partition.isUncertain)
+                    .map(partition -> partition.separateTerminals(
+                            member -> region.get(network.firstTerminals[partition.yard] + member)))
+                    .filter(cut -> cut.busCount > flow.present.topology.getBuses(cut.yard).busCount)
+                    .toList();
+            if (!cuts.isEmpty()) {
+                DcLoadFlow assumed = flow.assumePartitions(cuts);
+                int first = network.firstTerminals[yard];
+                FlowCase pickUp = assumed.solvePartition(assumed.present
+                        .topology
+                        .getBuses(yard)
+                        .joinBuses(side.getInt(0) - first, otherSide.getInt(0) - first));
                 findings.addCase(
-                        new CommandFlows(flow.solveScenario(pickUp), null, yard), quality, true, IntList.of(), doubt);
+                        new CommandFlows(pickUp, null, yard),
+                        new DataQuality(assumed),
+                        true,
+                        IntList.of(),
+                        quality.findUnknownSwitch(cuts.getFirst().yard));
             }
         }
     }

@@ -33,16 +33,18 @@ final class PermitSubsets {
     private final BiConsumer<IntList, FlowCase> action;
     private final Set<Integer> solvedMasks = new HashSet<>(Set.of(0));
 
-    /** {@code devices} are sorted by relevance. {@code action} gets each subset, with its flows after {@code command}. */
-    PermitSubsets(DcLoadFlow flow, Scenario command, IntList devices, BiConsumer<IntList, FlowCase> action) {
+    /** {@code devices} are sorted by relevance, and the first {@code nearCount} are in the command's surroundings. {@code action} gets each subset, with its flows after {@code command}. */
+    PermitSubsets(
+            DcLoadFlow flow, Scenario command, IntList devices, int nearCount, BiConsumer<IntList, FlowCase> action) {
         this.flow = flow;
         this.command = command;
         this.action = action;
-        devices.intStream().limit(MAX_SINGLE_COUNT).forEach(device -> groups.add(IntList.of(device)));
+        int singleCount =
+                devices.size() <= MAX_EXHAUSTIVE_COUNT ? devices.size() : Math.min(nearCount, MAX_SINGLE_COUNT);
+        devices.intStream().limit(singleCount).forEach(device -> groups.add(IntList.of(device)));
         for (boolean isClose : new boolean[] {false, true}) {
-            groups.add(IntArrayList.toList(devices.intStream()
-                    .skip(MAX_SINGLE_COUNT)
-                    .filter(device -> isClose(flow.state, device) == isClose)));
+            groups.add(IntArrayList.toList(
+                    devices.intStream().skip(singleCount).filter(device -> isClose(flow.state, device) == isClose)));
         }
         groups.removeIf(IntList::isEmpty);
     }

@@ -2,7 +2,12 @@ package io.interlock.core.loading;
 
 import static io.interlock.core.model.IdIndex.ABSENT;
 
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -13,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * around it, else estimated by a DC load flow of the injections. Not thread-safe.
  */
 final class PresentFlows {
+    private static final int MAX_PATH_SEARCH_COUNT = 2_048;
+
     final FlowNetwork network;
     final BusTopology topology;
     final BusSupply supply;
@@ -79,8 +86,40 @@ final class PresentFlows {
         return sumMw;
     }
 
+    /**
+     * Returns the angles of {@code terminals}, up to a constant. It adds them up along the shortest paths on which all flows and
+     * switches are known. Without such paths nearby, it fits the angles of the whole grid.
+     */
+    double[] computeAngles(IntList terminals) {
+        Int2DoubleMap angles = new Int2DoubleOpenHashMap();
+        IntList queue = new IntArrayList();
+        IntSet missing = new IntOpenHashSet(terminals);
+        addBusAngle(terminals.getInt(0), 0, angles, queue);
+        for (int head = 0; head < queue.size() && head < MAX_PATH_SEARCH_COUNT && !missing.isEmpty(); head++) {
+            int terminal = queue.getInt(head);
+            int partner = network.partners[terminal];
+            missing.remove(terminal);
+            if (partner != ABSENT && !angles.containsKey(partner)) {
+                double flowMw = (findEdgeMeasurementMw(terminal) - findEdgeMeasurementMw(partner)) / 2;
+                if (!Double.isNaN(flowMw) && !topology.getBuses(network.yards[partner]).isUncertain) {
+                    addBusAngle(partner, angles.get(terminal) - flowMw / network.susceptances[terminal], angles, queue);
+                }
+            }
+        }
+        return terminals
+                .intStream()
+                .mapToDouble(missing.isEmpty() ? angles::get : getFittedAngles()::getAngle)
+                .toArray();
+    }
+
+    private void addBusAngle(int member, double angle, Int2DoubleMap angles, IntList queue) {
+        IntList terminals = listBusTerminals(member);
+        terminals.forEach(terminal -> angles.put(terminal, angle));
+        queue.addAll(terminals);
+    }
+
     /** Returns the angles that fit the flows of the edges best, each weighted by its reactance. */
-    TerminalAngles getFittedAngles() {
+    private TerminalAngles getFittedAngles() {
         if (fittedAngles == null) {
             double[] injectionsMw = new double[network.terminalCount];
             for (int edge : network.edges) {

@@ -14,7 +14,7 @@ public final class SharedFactorization {
     private static final int REFRESH_RANK = 12;
 
     /** A request that finds a higher rank factorizes, which leaves room for the commands of its own cases. */
-    static final int MAX_STATE_RANK = 40;
+    static final int MAX_STATE_RANK = 64;
 
     private final FlowNetwork network;
     private final AtomicReference<@Nullable TopologySnapshot> latestSnapshot = new AtomicReference<>();

@@ -9,6 +9,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The partition of one yard's terminals into buses, which are numbered in the order of their first terminals. Immutable. */
 final class YardBuses {
@@ -133,14 +137,25 @@ final class YardBuses {
                 : List.of(listTerminals(network, parts, wholes[index]), listTerminals(network, parts, parts[index]));
     }
 
-    /** Returns this partition with the terminal at {@code index} on a bus of its own. */
-    YardBuses detachTerminal(int index) {
-        int[] labels = buses.clone();
-        int[] certainLabels = certainBuses.clone();
-        labels[index] = buses.length;
-        certainLabels[index] = buses.length;
-        return new YardBuses(
-                yard, renumberLabels(labels, buses.length + 1), renumberLabels(certainLabels, buses.length + 1));
+    /** Returns this partition with the terminals that {@code isSeparated} accepts, by their index in the yard, apart from the others. */
+    YardBuses separateTerminals(IntPredicate isSeparated) {
+        return mapLabels((labels, index) -> labels[index] + (isSeparated.test(index) ? buses.length : 0));
+    }
+
+    /** Returns this partition with the buses of the terminals at two indices joined. */
+    YardBuses joinBuses(int one, int other) {
+        return mapLabels((labels, index) -> labels[index] == labels[other] ? labels[one] : labels[index]);
+    }
+
+    private YardBuses mapLabels(ToIntBiFunction<int[], Integer> getLabel) {
+        int[][] results = Stream.of(buses, certainBuses)
+                .map(labels -> renumberLabels(
+                        IntStream.range(0, labels.length)
+                                .map(index -> getLabel.applyAsInt(labels, index))
+                                .toArray(),
+                        2 * labels.length))
+                .toArray(int[][]::new);
+        return new YardBuses(yard, results[0], results[1]);
     }
 
     @Override

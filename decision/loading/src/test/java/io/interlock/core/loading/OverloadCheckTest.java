@@ -88,11 +88,7 @@ class OverloadCheckTest {
                                     .get(index - lineCount)
                                     .ratingMw();
                     double loading = Math.abs(afterMw[point]) / ratingMw;
-                    // A permit that relieves an overload does not oblige later commands to keep that relief.
-                    boolean isRequired = margin < 0 || Math.abs(afterMw[point] - presentMw[point]) > 0.01 * ratingMw;
-                    if (isRequired
-                            && loading > 1 + margin
-                            && loading - Math.abs(beforeMw[point]) / ratingMw > 0.01 + margin) {
+                    if (loading > 1 + margin && loading - Math.abs(beforeMw[point]) / ratingMw > 0.01 + margin) {
                         branches.add(Math.min(index, lineCount));
                     }
                 }
