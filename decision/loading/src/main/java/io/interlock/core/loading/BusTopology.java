@@ -22,7 +22,7 @@ import org.ejml.dense.row.CommonOps_DDRM;
  */
 final class BusTopology {
     /** Beyond this rank or number of yards, a new factorization costs less than a few more solutions. */
-    private static final int MAX_RANK = 96;
+    private static final int MAX_RANK = 128;
 
     private static final int MAX_CHANGED_YARD_COUNT = 256;
 
@@ -77,7 +77,7 @@ final class BusTopology {
 
     /** Returns the angles for {@code injections[index]} MW at {@code terminals[index]}. */
     TerminalAngles solveAngles(int[] terminals, double[] injections) {
-        if (rank == 0) {
+        if (rank == 0 || terminals.length == 0) {
             return new TerminalAngles(base, base.solveAngles(terminals, injections));
         }
         List<Border> borders = new ArrayList<>(rank);

@@ -65,6 +65,23 @@ final class CommandFlows {
         return after.getEdgeLoading(edge, before);
     }
 
+    /** Returns whether the command only de-energizes equipment, and adds to no edge that then has half its rating or is unknown. */
+    boolean isRelief(DataQuality quality) {
+        return !after.change.lostTerminals.isEmpty()
+                && changedEdges
+                        .intStream()
+                        .filter(edge -> !after.change.lostTerminals.get(edge))
+                        .noneMatch(edge -> {
+                            if (quality.findUnknownPower(edge) != null) {
+                                return true;
+                            }
+                            BranchLoading loading = getLoading(edge);
+                            return loading.getAfterPercent() > 50
+                                    && loading.afterMw() - loading.beforeMw()
+                                            > BranchLoading.MIN_INCREASE / 2 * loading.ratingMw();
+                        });
+    }
+
     /** Returns the yards at the ends of the edges that carry {@link #MIN_SHARE} of the transfer, by descending share. */
     IntStream streamPathYards() {
         return changedEdges

@@ -108,6 +108,9 @@ final class Factorization {
         for (int index = 0; index < terminals.length; index++) {
             angles[pivots[terminalBuses[terminals[index]]]] += injections[index];
         }
+        if (terminals.length == 0) {
+            return angles;
+        }
         solveLower(angles);
         TriangularSolver_DSCC.solveU(upper, angles);
         return angles;

@@ -102,13 +102,15 @@ public final class FlowCase {
                 .toList();
     }
 
-    /** Returns whether an edge that the scenario changes, or one of {@code furtherEdges}, is then above its rating. */
+    /** Returns whether a known edge that the scenario changes, or one of {@code furtherEdges}, is then above its rating. */
     boolean hasOverload(IntList furtherEdges) {
+        DataQuality quality = new DataQuality(flow);
         return IntStream.concat(
                         change.listChangedEdges(null, Double.POSITIVE_INFINITY, BranchLoading.MIN_INCREASE / 2)
                                 .intStream(),
                         furtherEdges.intStream())
-                .anyMatch(edge -> change.getEdgeFlowMw(edge) > network.ratingsMw[edge]);
+                .anyMatch(edge ->
+                        quality.findUnknownPower(edge) == null && change.getEdgeFlowMw(edge) > network.ratingsMw[edge]);
     }
 
     double getChangeMw(int terminal, @Nullable FlowCase reference) {

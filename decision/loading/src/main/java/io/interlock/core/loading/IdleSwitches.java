@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 
 /** The local test that spares most commands the load flow. */
 public final class IdleSwitches {
-    private static final int MAX_NODE_COUNT = 64;
+    private static final int MAX_NODE_COUNT = 24;
 
     private IdleSwitches() {}
 
@@ -36,8 +36,9 @@ public final class IdleSwitches {
             int node = nodes.getInt(head);
             if (node == otherEnd
                     || nodes.size() > MAX_NODE_COUNT
-                    || !model.getNodeLoads(node).isEmpty()
-                    || !model.getNodeSources(node).isEmpty()) {
+                    || model.hasFormingSource(node)
+                    || model.hasFollowingSource(node)
+                    || !model.getNodeLoads(node).isEmpty()) {
                 return false;
             }
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {

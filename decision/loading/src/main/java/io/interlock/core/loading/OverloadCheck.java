@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * result is a function of the state, apart from rounding.
  */
 public final class OverloadCheck {
-    private static final int MAX_PERMIT_COUNT = 64;
+    private static final int MAX_PERMIT_COUNT = 32;
     private static final int MAX_OPENED_YARD_COUNT = 3;
 
     private final Command command;
@@ -75,11 +75,21 @@ public final class OverloadCheck {
                         .isEmpty()) {
             return LoadingVerdict.PASSED;
         }
-        CommandFlows alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
-        IntSet surroundings = alone.listSurroundings();
-        DcLoadFlow corrected = LaggingMeasurements.correctFlows(flow, surroundings, options.hasJustMoved());
         YardBuses before = flow.present.topology.getBuses(yard);
         YardBuses after = partitions.isEmpty() ? before : partitions.getFirst();
+        Doubt firstDoubt = command.isClose() ? null : findOpeningDoubt(before, after, new DataQuality(flow));
+        // Only an inconsistency can end with the correction for lag.
+        if (firstDoubt != null && firstDoubt.kind() != DoubtKind.INCONSISTENT_POWER) {
+            return new LoadingVerdict(List.of(), firstDoubt, null, null, null);
+        }
+        CommandFlows alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
+        // Among many permits, as in load shedding, an opening that only relieves the grid needs no further case.
+        IntSet surroundings =
+                !options.countsDistantPermits() && !command.isClose() && alone.isRelief(new DataQuality(flow))
+                        ? IntSets.emptySet()
+                        : alone.listSurroundings();
+        DcLoadFlow corrected = LaggingMeasurements.correctFlows(flow, surroundings, options.hasJustMoved());
+
         if (command.isClose()) {
             addHiddenPickUps(before, after, new DataQuality(flow));
         }
@@ -90,20 +100,43 @@ public final class OverloadCheck {
         }
         DataQuality quality = new DataQuality(flow);
         findings.addCase(alone, quality, command.isClose(), IntList.of(), null);
+        Doubt doubt = command.isClose() ? null : findOpeningDoubt(before, after, quality);
+        // No permit can turn an opening's doubt into a refusal, or a close's into a permit.
+        if (command.isClose() ? !findings.hasDoubt() : doubt == null) {
+            if (command.isClose()) {
+                addUnknownOpenCase(alone, quality);
+            }
+            addPermitCases(scenario, alone, surroundings, quality);
+        }
+        List<LoadingVerdict.Overload> overloads = findings.listOverloads();
+        return new LoadingVerdict(
+                overloads,
+                doubt,
+                findings.findMarginalLoading(),
+                overloads.isEmpty() ? StabilityRisks.findHighLoading(alone, quality) : null,
+                doubt != null
+                        ? null
+                        : StabilityRisks.findRisk(
+                                alone, command.isClose() ? List.of() : after.listParts(network, before)));
+    }
+
+    private void addPermitCases(Scenario scenario, CommandFlows alone, IntSet surroundings, DataQuality quality) {
         IntStream nearDevices =
                 surroundings.intStream().flatMap(nearYard -> IntStream.of(network.yardLoadBreakers[nearYard]));
         IntList devices = listPermitDevices(
                 options.countsDistantPermits()
                         ? IntStream.concat(nearDevices, IntStream.of(state.listOutstandingDevices()))
                         : nearDevices);
+        if (devices.isEmpty()) {
+            return;
+        }
         IntList ownEdges = IntArrayList.toList(IntStream.concat(
                 alone.changedEdges.intStream(),
                 surroundings
                         .intStream()
                         .flatMap(nearYard ->
                                 IntStream.range(network.firstTerminals[nearYard], network.firstTerminals[nearYard + 1]))
-                        .filter(terminal -> !devices.isEmpty()
-                                && network.partners[terminal] != IdIndex.ABSENT
+                        .filter(terminal -> network.partners[terminal] != IdIndex.ABSENT
                                 && Math.abs(flow.present.findEdgeMeasurementMw(terminal))
                                         > network.ratingsMw[terminal])));
         int nearCount = (int) devices.intStream()
@@ -116,16 +149,6 @@ public final class OverloadCheck {
                         nearCount,
                         (subset, result) -> addPermitCase(subset, result, ownEdges, quality))
                 .solveSubsets(alone);
-        if (command.isClose()) {
-            addUnknownOpenCase(alone, quality);
-        }
-        List<LoadingVerdict.Overload> overloads = findings.listOverloads();
-        return new LoadingVerdict(
-                overloads,
-                command.isClose() ? null : findOpeningDoubt(before, after, quality),
-                findings.findMarginalLoading(),
-                overloads.isEmpty() ? StabilityRisks.findHighLoading(alone) : null,
-                StabilityRisks.findRisk(alone, command.isClose() ? List.of() : after.listParts(network, before)));
     }
 
     private IntList listPermitDevices(IntStream candidates) {
@@ -249,10 +272,7 @@ public final class OverloadCheck {
         }
         IntList terminals = flow.present.listBusTerminals(sides.getFirst().getInt(0));
         if (quality.computeMismatchMw(terminals) != 0) {
-            Doubt unknownSwitch = quality.findUnknownSwitch(yard);
-            return unknownSwitch != null
-                    ? unknownSwitch
-                    : new Doubt(DoubtKind.INCONSISTENT_POWER, network.points[terminals.getInt(0)]);
+            return new Doubt(DoubtKind.INCONSISTENT_POWER, network.points[terminals.getInt(0)]);
         } else if (sides.stream()
                 .anyMatch(side ->
                         side.intStream().noneMatch(terminal -> Double.isNaN(flow.present.findKnownFlowMw(terminal))))) {

@@ -84,18 +84,21 @@ final class OverloadFindings {
                             0, Math.min(changeMw * reroutedShare / (1 - reroutedShare), flows.transferMw - changeMw));
             double lowerErrorMw =
                     commonErrorMw + (errors.isPickUpUnknown ? changeMw : Math.min(errors.reroutedMw, changeMw));
-            BranchLoading loading = flows.getLoading(edge);
+            double ratingMw = network.ratingsMw[edge];
             Doubt unknownPower = quality.findUnknownPower(edge);
             if (unknownPower != null) {
-                if (changeMw > MIN_UNKNOWN_INCREASE * loading.ratingMw()) {
+                if (changeMw > MIN_UNKNOWN_INCREASE * ratingMw) {
                     double boundMw = quality.computeFlowBoundMw(edge);
                     addLoading(
                             new BranchLoading(
-                                    loading.branch(), boundMw, boundMw + changeMw + upperErrorMw, loading.ratingMw()),
+                                    network.getBranch(edge), boundMw, boundMw + changeMw + upperErrorMw, ratingMw),
                             permitDevices,
                             unknownPower);
                 }
-            } else if (premise != null || !addLoading(loading, -lowerErrorMw, permitDevices, null)) {
+                continue;
+            }
+            BranchLoading loading = flows.getLoading(edge);
+            if (premise != null || !addLoading(loading, -lowerErrorMw, permitDevices, null)) {
                 Doubt doubt = premise != null ? premise : errors.doubt;
                 if (doubt != null) {
                     addLoading(
@@ -131,9 +134,10 @@ final class OverloadFindings {
             Doubt unknownPower = isClose && change.closesLoop ? quality.findUnknownPower(edge) : null;
             if (unknownPower != null) {
                 double boundMw = quality.computeFlowBoundMw(edge);
-                double estimateMw = Math.abs(change.present.getFlowMw(edge));
-                unknownEnergy +=
-                        reactance * changeMw * (estimateMw + (Double.isInfinite(boundMw) ? estimateMw : boundMw));
+
+                unknownEnergy += reactance
+                        * changeMw
+                        * (Double.isInfinite(boundMw) ? Math.abs(change.present.getFlowMw(edge)) : boundMw);
                 errors.addDoubt(unknownPower, changeMw);
             }
         }
@@ -170,6 +174,10 @@ final class OverloadFindings {
                     BinaryOperator.minBy(MOST_DECISIVE_FIRST));
         }
         return excess > minExcess;
+    }
+
+    boolean hasDoubt() {
+        return overloadsByBranch.values().stream().anyMatch(overload -> overload.doubt() != null);
     }
 
     List<Overload> listOverloads() {

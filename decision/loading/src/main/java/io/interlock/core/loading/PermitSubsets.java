@@ -20,9 +20,9 @@ final class PermitSubsets {
     private static final int MAX_EXHAUSTIVE_COUNT = 3;
 
     /** The further permits form two groups: the openings and the closes. */
-    private static final int MAX_SINGLE_COUNT = 4;
+    private static final int MAX_SINGLE_COUNT = 3;
 
-    private static final int MAX_CRITICAL_EDGE_COUNT = 3;
+    private static final int MAX_CRITICAL_EDGE_COUNT = 2;
 
     /** Superposition understates the effect of several openings, so a subset is solved from this estimated loading on. */
     private static final double MIN_CRITICAL_LOADING = 0.613;
@@ -80,7 +80,11 @@ final class PermitSubsets {
         solveOnce(fullMask);
         record Estimate(int mask, long loadingPermille) {}
         List<Estimate> estimates = new ArrayList<>();
+        DataQuality quality = new DataQuality(flow);
         for (int edge : alone.changedEdges) {
+            if (quality.findUnknownPower(edge) != null) {
+                continue;
+            }
             double ratingMw = flow.network.ratingsMw[edge];
             double direction = Math.signum(alone.after.change.getChangeMw(edge));
             double flowMw = direction * alone.after.change.getFlowMw(edge);

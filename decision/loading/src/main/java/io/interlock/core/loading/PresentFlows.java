@@ -2,6 +2,7 @@ package io.interlock.core.loading;
 
 import static io.interlock.core.model.IdIndex.ABSENT;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,14 +140,15 @@ final class PresentFlows {
     }
 
     private TerminalAngles solveAngles(double[] powersMw, int sign) {
-        int[] terminals = IntStream.range(0, powersMw.length)
-                .filter(terminal -> powersMw[terminal] != 0)
-                .toArray();
-        return topology.solveAngles(
-                terminals,
-                IntStream.of(terminals)
-                        .mapToDouble(terminal -> sign * powersMw[terminal])
-                        .toArray());
+        IntArrayList terminals = new IntArrayList();
+        DoubleArrayList injectionsMw = new DoubleArrayList();
+        for (int terminal = 0; terminal < powersMw.length; terminal++) {
+            if (powersMw[terminal] != 0) {
+                terminals.add(terminal);
+                injectionsMw.add(sign * powersMw[terminal]);
+            }
+        }
+        return topology.solveAngles(terminals.toIntArray(), injectionsMw.toDoubleArray());
     }
 
     /** An unmeasured load draws its usual power. The unmeasured sources of an island, or else all, share its imbalance by capacity. */

@@ -60,9 +60,10 @@ final class StabilityRisks {
     }
 
     /** Returns the highest loading that is no violation, but that reactive power can make one; or null. */
-    static @Nullable BranchLoading findHighLoading(CommandFlows flows) {
+    static @Nullable BranchLoading findHighLoading(CommandFlows flows, DataQuality quality) {
         return flows.changedEdges
                 .intStream()
+                .filter(edge -> quality.findUnknownPower(edge) == null)
                 .mapToObj(flows::getLoading)
                 .filter(loading -> loading.getAfterPercent() > HIGH_LOADING_PERCENT
                         && loading.getAfterPercent() - loading.getBeforePercent()
