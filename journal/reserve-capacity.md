@@ -58,3 +58,8 @@ We chose it because a takeover is the case that must not be slow, and needs the 
 | The [collector pause of 3 s](time-breakdown.md#old-ffc960ef-against-new-b4de9887) | Probably the fault itself: we saw one of 3,006 in a run that stopped the leader for 3,000 |
 
 One run counted an accident: a close out of phase, by a trip 2 ms before the drive started. A commit alone took longer than that. Its log was not kept.
+
+## The release's figures
+
+**Questions.** With 8 cores for each replica, and the unused seed 7717: what do leader faults cost against 4.0.0, what does the combined case cost, and does three times the large size answer routine load?
+The last needs 14 hosts, with four gateways and six for the field. The others get the ten of them with the least steal, four for the field, because two had no slack.
