@@ -302,21 +302,24 @@ final class CheckScheduler {
         task.minLogTimeMs = speculative.fireDueTimers();
         context.getTracer().enterPhase(task.request.submission(), RequestPhase.WORKER_QUEUED);
         queue.addTask(task);
-        startNextAttempt();
+        startAttempts();
     }
 
-    /** Thread-safe. */
-    private void startNextAttempt() {
-        CheckTask task = queue.takeNextTask();
-        if (task != null) {
-            workers.submitUrgentTask(() -> runAttempt(task), () -> {
-                context.getTracer().changePhase(task.request.submission(), RequestPhase.SEARCHING, RequestPhase.QUEUED);
-                queue.removeRunningTask(task);
-                endedTasks.add(task);
-                handler.requestPass();
-                startNextAttempt();
-            });
+    /** The end of a backlog can let several long checks start at once. Thread-safe. */
+    private void startAttempts() {
+        for (CheckTask task = queue.takeNextTask(); task != null; task = queue.takeNextTask()) {
+            submitAttempt(task);
         }
+    }
+
+    private void submitAttempt(CheckTask task) {
+        workers.submitUrgentTask(() -> runAttempt(task), () -> {
+            context.getTracer().changePhase(task.request.submission(), RequestPhase.SEARCHING, RequestPhase.QUEUED);
+            queue.removeRunningTask(task);
+            endedTasks.add(task);
+            handler.requestPass();
+            startAttempts();
+        });
     }
 
     /** Runs on a worker. */
