@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every opening of a public grid, against PowSyBl Open Load Flow. Svedala and Espheim are ENTSO-E's ReliCapGrid models, from
- * PowSyBl's conformity artifact. {@code -Dloading.grids=A,B} adds MATPOWER cases or CGMES directories, and {@code -Dloading.times} timings.
+ * PowSyBl's conformity artifact. {@code -Dloading.grids=A,B} adds MATPOWER cases or CGMES directories, and {@code -Dloading.times=true} prints timings instead.
  */
 class AcLoadFlowTest {
     @TempDir
@@ -60,6 +60,7 @@ class AcLoadFlowTest {
         OpeningComparison comparison = new OpeningComparison(network, directory);
         if (Boolean.getBoolean("loading.times")) {
             System.out.println(name + ": " + comparison.measureTimes());
+            return;
         }
         List<Opening> openings = comparison.compareOpenings();
         List<Opening> overloading = select(openings, opening -> opening.newLoading() > 1.1);

@@ -22,6 +22,7 @@ import io.interlock.core.decider.concurrent.CheckedRequest;
 import io.interlock.core.decider.concurrent.ConcurrentChecker;
 import io.interlock.core.decider.concurrent.PendingCommands;
 import io.interlock.core.decider.concurrent.RequestedCommand;
+import io.interlock.core.loading.DcLoadFlow;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
@@ -65,6 +66,7 @@ final class DecisionWarmUp {
     private static final int COMMANDS_PER_SENSOR_UPDATE = 100;
     private static final int COMMANDS_PER_SYNCHRONIZATION = 4;
     private static final int COMMANDS_PER_IMMEDIATE_DISPATCH = 4;
+    private static final int COMMANDS_PER_LOADING_CHECK = 2;
     private static final int MAX_PENDING_COMMAND_COUNT = 4;
     private static final int PERMITS_PER_CANCELLATION = 4;
 
@@ -81,6 +83,7 @@ final class DecisionWarmUp {
     private final GridModel model;
     private final WarmUpField field;
     private final int[] devices;
+    private final @Nullable LoadingWarmUp loading;
     private final PendingCommands pendingCommands;
     private final Queue<Long> pendingSequences = new ArrayDeque<>();
 
@@ -98,6 +101,7 @@ final class DecisionWarmUp {
                 List.of(new EntryContent.Account(user, List.of()))));
         model = leader.getModel();
         field = new WarmUpField(leader, decider);
+        loading = DcLoadFlow.hasRatings(model) ? new LoadingWarmUp() : null;
         devices = IntStream.range(0, model.getSwitchCount())
                 .filter(device -> model.getPointStation(device) < MAX_STATION_COUNT)
                 .toArray();
@@ -113,6 +117,9 @@ final class DecisionWarmUp {
 
     /** Decides one random command, and advances the oldest permits. Requires a positive {@link #getDeviceCount}. */
     void runCommand() {
+        if (loading != null && drawOneIn(COMMANDS_PER_LOADING_CHECK)) {
+            var unused = loading.runCommand();
+        }
         int device = drawDevice();
         Action action = field.getValue(device) == PointValue.OPEN ? Action.CLOSE : Action.OPEN;
         boolean dispatch = drawOneIn(COMMANDS_PER_IMMEDIATE_DISPATCH);
