@@ -16,6 +16,7 @@ One file for each design decision, with the options that were tried, and one for
 - [Grid-following sources](grid-following.md)
 - [Closes onto a withdrawn circuit](withdrawn-circuits.md)
 - [Loading](loading.md)
+- [The loading rule](loading-rule.md)
 - [Two tiers](two-tiers.md)
 - [Refusal texts](refusal-texts.md)
 
