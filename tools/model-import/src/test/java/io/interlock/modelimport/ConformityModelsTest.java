@@ -176,6 +176,7 @@ class ConformityModelsTest extends ImportTestBase {
         });
         model.loads().forEach(load -> values.put(load.id(), load.activePowerMw()));
         model.sources().forEach(source -> values.put(source.id(), source.maxPowerMw()));
+        model.sources().forEach(source -> values.put(source.id() + " output", source.activePowerMw()));
         values.values().removeIf(Objects::isNull);
         return values;
     }

@@ -158,8 +158,8 @@ public final class ProposalReviewer {
                             .formatted(diff.changeCount(), diff.findingCount(), MAX_MODEL_ENTRY_COUNT));
         }
         diff.findings().forEach(finding -> sideEffects.add(finding.message()));
-        if (diff.loadChanges().count() > 0) {
-            sideEffects.add(diff.loadChanges().describe());
+        if (diff.powerChanges().count() > 0) {
+            sideEffects.add(diff.powerChanges().describe());
         }
         state.getSourceMarks().stream()
                 .limit(MAX_MODEL_ENTRY_COUNT)

@@ -125,6 +125,7 @@ public record ModelDefinition(
      * An infeed. Sources with the same {@code externalNetwork} are synchronous.
      *
      * @param gridFollowing whether it normally stops after losing the grid, like a wind or solar farm. Any other always counts as live
+     * @param activePowerMw its usual output, which only the simulator reads
      */
     public record Source(
             String id,
@@ -135,7 +136,18 @@ public record ModelDefinition(
             @SinceLevel(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
             boolean gridFollowing,
 
-            @SinceLevel(5) @Nullable Double maxPowerMw) {
+            @SinceLevel(5) @Nullable Double maxPowerMw,
+            @SinceLevel(5) @Nullable Double activePowerMw) {
+        public Source(
+                String id,
+                @Nullable String name,
+                String node,
+                @Nullable String externalNetwork,
+                boolean gridFollowing,
+                @Nullable Double maxPowerMw) {
+            this(id, name, node, externalNetwork, gridFollowing, maxPowerMw, null);
+        }
+
         public Source(
                 String id,
                 @Nullable String name,

@@ -137,6 +137,7 @@ final class ModelValidator {
             Element element = checkIdentity("source", source.id(), source.name(), sourceIds);
             checkReference(element, "node", source.node(), nodeIds);
             checkPower(element, "maxPowerMw", source.maxPowerMw(), 0);
+            checkPower(element, "activePowerMw", source.activePowerMw(), -ModelDefinition.MAX_POWER_MW);
             if (source.externalNetwork() != null && source.externalNetwork().isBlank()) {
                 // A blank name would declare unrelated sources synchronous.
                 addError(element, "externalNetwork is blank; name the network or omit the field");

@@ -124,12 +124,17 @@ final class PowerInterpreter {
         pollTimesNsByGroup.clear();
     }
 
-    /** Publishes all points, as of the oldest of their polls. Those of a group that lags too far for that have bad quality. */
-    void endPoll(int pollGroup, long sendTimeNs) {
+    /**
+     * Publishes all points, as of the oldest of their polls. Those of a group that lags too far for that have bad quality.
+     *
+     * @param eventsCompleteNs from when on the station may still hold events, which could contradict its cache; null without a backlog
+     */
+    void endPoll(int pollGroup, long sendTimeNs, @Nullable Long eventsCompleteNs) {
         if (sendTimeNs - quarantineEndNs < 0) {
             return;
         }
-        pollTimesNsByGroup.put(pollGroup, sendTimeNs);
+        long backlogNs = maxCacheAgeNs > 0 && eventsCompleteNs != null ? Math.max(0, sendTimeNs - eventsCompleteNs) : 0;
+        pollTimesNsByGroup.put(pollGroup, sendTimeNs - backlogNs);
         int[] valuesKw = new int[meters.size()];
         int[] eventValuesKw = new int[valuesKw.length];
         long freshAtNs = sendTimeNs;

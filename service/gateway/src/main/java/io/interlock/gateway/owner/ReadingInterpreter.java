@@ -315,10 +315,11 @@ final class ReadingInterpreter implements StationListener, CommandedStation {
     @Override
     public void onPollEnd(int pollGroup, long sendTimeNs, boolean wasQueueEmpty) {
         if (stream.isGranted() && !stream.isEnded()) {
-            power.endPoll(pollGroup, sendTimeNs);
+            power.endPoll(pollGroup, sendTimeNs, eventsCompleteNs);
         }
         if (!pollGroups.contains(pollGroup)) {
             // The group has only power.
+            eventsCompleteNs = null;
             return;
         }
         long nowNs = loop.getMonotonicTimeNs();

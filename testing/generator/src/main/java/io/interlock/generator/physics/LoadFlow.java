@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
 /**
  * The true active power of a grid, by a full DC load flow. It takes only indices from the service's model, and no topology or solver.
  *
- * <p>In an island with a grid-forming source, each load draws its {@code activePowerMw}. Grid-following sources give 40% of their
- * {@code maxPowerMw}, or less if the loads need less. The others share the rest in proportion to theirs, also beyond it.
+ * <p>In an island with a grid-forming source, each load draws its {@code activePowerMw}. Each source gives its own, or all
+ * proportionally less if the loads need less. Without one, a grid-following source gives 40% of its {@code maxPowerMw}. Grid-forming sources
+ * share the rest in proportion to their {@code maxPowerMw}, also beyond it.
  */
 public final class LoadFlow {
     private static final double FOLLOWING_OUTPUT_SHARE = 0.4;
@@ -32,7 +33,7 @@ public final class LoadFlow {
     private final int[] secondTerminals;
     private final List<Leg> legs = new ArrayList<>();
     private final List<Injection> loads = new ArrayList<>();
-    private final List<Injection> followingSources = new ArrayList<>();
+    private final List<Injection> scheduledOutputs = new ArrayList<>();
     private final List<Injection> formingSources = new ArrayList<>();
 
     /** Includes the star point of each branch with more than two ends. */
@@ -67,12 +68,21 @@ public final class LoadFlow {
         for (int index = 0; index < definition.sources().size(); index++) {
             ModelDefinition.Source source = definition.sources().get(index);
             int point = points.getSourcePoint(index);
-            if (source.gridFollowing()) {
-                double powerMw = FOLLOWING_OUTPUT_SHARE * requireNonNullElse(source.maxPowerMw(), 0.0);
-                followingSources.add(new Injection(points.getNode(point), point, powerMw));
-            } else {
+            double outputMw = requireNonNullElse(
+                    source.activePowerMw(),
+                    source.gridFollowing()
+                            ? FOLLOWING_OUTPUT_SHARE * requireNonNullElse(source.maxPowerMw(), 0.0)
+                            : 0.0);
+            // A negative output, such as an export, is a load.
+            (outputMw < 0 ? loads : scheduledOutputs)
+                    .add(new Injection(points.getNode(point), point, Math.abs(outputMw)));
+            if (!source.gridFollowing()) {
                 // A source without capacity, such as a condenser, still supplies an island that has no other.
-                double weight = Math.max(1e-6, requireNonNullElse(source.maxPowerMw(), greatestCapacityMw));
+                double weight = Math.max(
+                        1e-6,
+                        requireNonNullElse(
+                                source.maxPowerMw(),
+                                source.activePowerMw() == null ? greatestCapacityMw : Math.abs(outputMw)));
                 formingSources.add(new Injection(points.getNode(point), point, weight));
             }
         }
@@ -122,21 +132,21 @@ public final class LoadFlow {
         double[] powersMw = new double[pointCount];
         double[] capacities = sumByIsland(formingSources, buses, islands, islandCount);
         double[] demandsMw = sumByIsland(loads, buses, islands, islandCount);
-        double[] offersMw = sumByIsland(followingSources, buses, islands, islandCount);
+        double[] offersMw = sumByIsland(scheduledOutputs, buses, islands, islandCount);
         double[] loadFactors = new double[islandCount];
-        double[] followingFactors = new double[islandCount];
+        double[] scheduleFactors = new double[islandCount];
         double[] formingFactors = new double[islandCount];
         for (int island = 0; island < islandCount; island++) {
             if (capacities[island] > 0) {
-                double followingMw = Math.clamp(demandsMw[island], 0, offersMw[island]);
+                double scheduledMw = Math.clamp(demandsMw[island], 0, offersMw[island]);
                 loadFactors[island] = 1;
-                followingFactors[island] = followingMw > 0 ? -followingMw / offersMw[island] : 0;
-                formingFactors[island] = (followingMw - demandsMw[island]) / capacities[island];
+                scheduleFactors[island] = scheduledMw > 0 ? -scheduledMw / offersMw[island] : 0;
+                formingFactors[island] = (scheduledMw - demandsMw[island]) / capacities[island];
             }
         }
         double[] injectionsMw = new double[busCount];
         applyInjections(loads, loadFactors, buses, islands, powersMw, injectionsMw);
-        applyInjections(followingSources, followingFactors, buses, islands, powersMw, injectionsMw);
+        applyInjections(scheduledOutputs, scheduleFactors, buses, islands, powersMw, injectionsMw);
         applyInjections(formingSources, formingFactors, buses, islands, powersMw, injectionsMw);
 
         List<Leg> liveLegs = legs.stream()
@@ -171,8 +181,9 @@ public final class LoadFlow {
             double[] injectionsMw) {
         for (Injection injection : injections) {
             int bus = buses[injection.node()];
-            powersMw[injection.point()] = injection.powerMw() * islandFactors[islands[bus]];
-            injectionsMw[bus] -= powersMw[injection.point()];
+            double powerMw = injection.powerMw() * islandFactors[islands[bus]];
+            powersMw[injection.point()] += powerMw;
+            injectionsMw[bus] -= powerMw;
         }
     }
 

@@ -82,6 +82,26 @@ class LoadFlowTest {
     }
 
     @Test
+    void followsSchedulesAndReducesThemTogether() {
+        for (double loadMw : new double[] {45, 130}) {
+            ModelBuilder builder = new ModelBuilder();
+            builder.addStation(new ModelDefinition.Station("S", null));
+            List.of("a", "b").forEach(id -> builder.addNode(new ModelDefinition.Node(id, null, "S", 100)));
+            builder.addLine(new Branch("L", null, List.of("a", "b"), 10.0, 100.0, null));
+            builder.addSource(new ModelDefinition.Source("G1", null, "a", null, false, 100.0, 80.0));
+            builder.addSource(new ModelDefinition.Source("G2", null, "b", null, false, 295.0, 20.0));
+            builder.addSource(new ModelDefinition.Source("export", null, "b", null, false, null, -5.0));
+            builder.addLoad(new ModelDefinition.Load("D", null, "b", false, loadMw, null));
+            GridModel model = GridModel.compile(builder.build());
+
+            assertThat(new LoadFlow(model)
+                            .computePowersMw(device -> true)[
+                            model.getPowerPoints().getLinePoint(0, 0)])
+                    .isCloseTo(loadMw < 100 ? 40 : 80 + 35.0 / 4, within(1e-9));
+        }
+    }
+
+    @Test
     void balancesEveryBusOfARandomMesh() {
         Random random = new Random(1);
         int busCount = 300;

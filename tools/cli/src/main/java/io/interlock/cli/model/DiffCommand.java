@@ -43,13 +43,13 @@ final class DiffCommand implements Callable<Integer> {
                             LinkedHashMap::new,
                             Collectors.mapping(DiffCommand::formatChange, Collectors.toList())))
                     .forEach((title, lines) -> printer.printGroup(title, "", lines));
-            if (diff.loadChanges().count() > 0) {
-                printer.printLine(diff.loadChanges().describe());
+            if (diff.powerChanges().count() > 0) {
+                printer.printLine(diff.powerChanges().describe());
             }
             printer.printFindings(diff.findings());
             printer.printLine("Changes: " + diff.changeCount() + ", findings: " + diff.findingCount());
         }
-        return exitCode && diff.changeCount() + diff.loadChanges().count() > 0 ? 1 : ExitCode.OK;
+        return exitCode && diff.changeCount() + diff.powerChanges().count() > 0 ? 1 : ExitCode.OK;
     }
 
     private static String formatChange(ModelDiff.Change change) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The reactances, limits and powers that a reader has found, by the id of their equipment. NaN stands for a missing value. */
 public final class LoadingData {
     private final Map<String, List<End>> endsByBranch = new HashMap<>();
-    private final Map<String, Double> activePowersMwByLoad = new HashMap<>();
+    private final Map<String, Double> activePowersMwById = new HashMap<>();
     private final Map<String, Double> maxPowersMwBySource = new HashMap<>();
 
     /**
@@ -44,8 +44,9 @@ public final class LoadingData {
         endsByBranch.put(branchId, ends);
     }
 
-    public void setActivePower(String loadId, double powerMw) {
-        activePowersMwByLoad.put(loadId, powerMw);
+    /** {@code powerMw} is positive from the grid into the load or source. */
+    public void setActivePower(String id, double powerMw) {
+        activePowersMwById.put(id, powerMw);
     }
 
     public void setMaxPower(String sourceId, double powerMw) {
@@ -57,7 +58,7 @@ public final class LoadingData {
         endsByBranch.replaceAll((id, ends) -> ends.stream()
                 .map(end -> new End(end.reactanceOhm, Double.NaN, end.limitAmperes, Double.NaN))
                 .toList());
-        activePowersMwByLoad.clear();
+        activePowersMwById.clear();
         maxPowersMwBySource.clear();
     }
 
@@ -90,7 +91,13 @@ public final class LoadingData {
 
     @Nullable
     Double findActivePowerMw(String loadId) {
-        return findPower(activePowersMwByLoad.getOrDefault(loadId, Double.NaN), power -> true);
+        return findPower(activePowersMwById.getOrDefault(loadId, Double.NaN), power -> true);
+    }
+
+    @Nullable
+    Double findOutputMw(String sourceId) {
+        // A negation would turn 0 into -0.
+        return findPower(0 - activePowersMwById.getOrDefault(sourceId, Double.NaN), power -> true);
     }
 
     @Nullable

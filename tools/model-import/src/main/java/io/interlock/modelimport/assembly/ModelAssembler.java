@@ -154,7 +154,11 @@ public final class ModelAssembler {
                         loadingOverlay.correctValue(
                                 Setting.MAX_POWER_MW,
                                 item,
-                                network.getLoadingData().findMaxPowerMw(id)))));
+                                network.getLoadingData().findMaxPowerMw(id)),
+                        loadingOverlay.correctValue(
+                                Setting.ACTIVE_POWER_MW,
+                                item,
+                                network.getLoadingData().findOutputMw(id)))));
     }
 
     /** A converter or a shunt may have a second terminal. {@code emitter} receives an element id and a node id. */

@@ -29,6 +29,17 @@ final class CgmesLoadingReader {
             CimProperty.APPARENT_POWER_LIMIT,
             CimProperty.NORMAL_APPARENT_POWER_LIMIT);
 
+    /** Each is positive from the grid into the equipment. */
+    private static final List<CimProperty> ACTIVE_POWERS = List.of(
+            CimProperty.CONSUMER_POWER,
+            CimProperty.CONSUMER_FIXED_POWER,
+            CimProperty.MACHINE_POWER,
+            CimProperty.EXTERNAL_POWER,
+            CimProperty.EQUIVALENT_POWER,
+            CimProperty.ENERGY_SOURCE_POWER,
+            CimProperty.INVERTER_POWER,
+            CimProperty.CONVERTER_POWER);
+
     private final CimDataset dataset;
     private final Function<CimObject, List<CimObject>> terminalLookup;
     private final Map<String, List<CimObject>> limitsByTerminalOrEquipment = new HashMap<>();
@@ -93,16 +104,11 @@ final class CgmesLoadingReader {
                         item.sourceType().equals("PowerTransformer")
                                 ? createWindings(object)
                                 : createLineEnds(object, item.nodes().size()));
-            case LOAD ->
-                target.setActivePower(
-                        item.id(),
-                        getFirstNumber(
-                                object,
-                                List.of(
-                                        CimProperty.CONSUMER_POWER,
-                                        CimProperty.CONSUMER_FIXED_POWER,
-                                        CimProperty.MACHINE_POWER)));
-            case SOURCE -> target.setMaxPower(item.id(), computeMaxPowerMw(object));
+            case LOAD -> target.setActivePower(item.id(), getFirstNumber(object, ACTIVE_POWERS));
+            case SOURCE -> {
+                target.setMaxPower(item.id(), computeMaxPowerMw(object));
+                target.setActivePower(item.id(), getFirstNumber(object, ACTIVE_POWERS));
+            }
             default -> {}
         }
     }

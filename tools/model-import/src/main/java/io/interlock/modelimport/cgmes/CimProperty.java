@@ -70,7 +70,12 @@ enum CimProperty {
     NORMAL_APPARENT_POWER_LIMIT("ApparentPowerLimit.normalValue", Use.LOADING),
     UNIT_MAX_POWER("GeneratingUnit.maxOperatingP", Use.LOADING),
     EXTERNAL_MAX_POWER("ExternalNetworkInjection.maxP", Use.LOADING),
-    EQUIVALENT_MAX_POWER("EquivalentInjection.maxP", Use.LOADING);
+    EQUIVALENT_MAX_POWER("EquivalentInjection.maxP", Use.LOADING),
+    EXTERNAL_POWER("ExternalNetworkInjection.p", Use.LOADING),
+    EQUIVALENT_POWER("EquivalentInjection.p", Use.LOADING),
+    ENERGY_SOURCE_POWER("EnergySource.activePower", Use.LOADING),
+    INVERTER_POWER("PowerElectronicsConnection.p", Use.LOADING),
+    CONVERTER_POWER("ACDCConverter.p", Use.LOADING);
 
     private enum Use {
         TOPOLOGY,

@@ -1,6 +1,7 @@
 package io.interlock.modelimport.iidm;
 
 import com.powsybl.iidm.network.Battery;
+import com.powsybl.iidm.network.BoundaryLine;
 import com.powsybl.iidm.network.Branch;
 import com.powsybl.iidm.network.Generator;
 import com.powsybl.iidm.network.Identifiable;
@@ -44,8 +45,21 @@ final class IidmLoadingReader {
                                 .toList());
             }
             case Load load -> target.setActivePower(id, load.getP0());
-            case Generator generator -> target.setMaxPower(id, generator.getMaxP());
-            case Battery battery -> target.setMaxPower(id, battery.getMaxP());
+            case BoundaryLine line ->
+                target.setActivePower(
+                        id,
+                        line.getP0()
+                                - (line.getGeneration() == null
+                                        ? 0
+                                        : line.getGeneration().getTargetP()));
+            case Generator generator -> {
+                target.setMaxPower(id, generator.getMaxP());
+                target.setActivePower(id, -generator.getTargetP());
+            }
+            case Battery battery -> {
+                target.setMaxPower(id, battery.getMaxP());
+                target.setActivePower(id, -battery.getTargetP());
+            }
             default -> {}
         }
     }

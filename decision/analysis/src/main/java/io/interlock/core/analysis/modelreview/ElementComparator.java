@@ -64,7 +64,8 @@ final class ElementComparator<T> {
                         .addField("node", Source::node)
                         .addField("externalNetwork", Source::externalNetwork)
                         .addField("gridFollowing", Source::gridFollowing)
-                        .addField("maxPowerMw", Source::maxPowerMw),
+                        .addField("maxPowerMw", Source::maxPowerMw)
+                        .addField("activePowerMw", Source::activePowerMw),
                 new ElementComparator<>("load", ModelDefinition::loads, Load::id)
                         .addField("name", Load::name)
                         .addField("node", Load::node)

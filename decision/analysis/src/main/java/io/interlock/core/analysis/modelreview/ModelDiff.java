@@ -20,18 +20,18 @@ import org.jspecify.annotations.Nullable;
  * @param findings the changes that affect safety or operation, most hazardous first, then new validation findings
  */
 public record ModelDiff(
-        int changeCount, int findingCount, List<Change> changes, List<Finding> findings, LoadChanges loadChanges) {
+        int changeCount, int findingCount, List<Change> changes, List<Finding> findings, PowerChanges powerChanges) {
     /**
-     * The loads in which only the value of {@code activePowerMw} differs, which {@code changes} omits, because each export has another
-     * operating state. A load whose power doubles, halves or changes its sign is listed anyway, unless that is by less than 1 MW.
+     * The loads and sources in which only the value of {@code activePowerMw} differs, which {@code changes} omits, because each export has another
+     * operating state. One whose power doubles, halves or changes its sign is listed anyway, unless that is by less than 1 MW.
      *
-     * @param beforeMw the total power of those loads
+     * @param beforeMw the total power of the loads among them
      */
-    public record LoadChanges(int count, double beforeMw, double afterMw) {
+    public record PowerChanges(int count, double beforeMw, double afterMw) {
         public String describe() {
             return String.format(
                     Locale.ROOT,
-                    "%d further load(s) change only their activePowerMw, in total from %.1f to %.1f MW.",
+                    "%d further loads and sources change only their activePowerMw, the loads in total from %.1f to %.1f MW.",
                     count,
                     beforeMw,
                     afterMw);
@@ -56,9 +56,12 @@ public record ModelDiff(
     public static ModelDiff compareModels(GridModel before, GridModel after) {
         Map<Boolean, List<Change>> changesByRoutine =
                 ElementComparator.findChanges(before.getDefinition(), after.getDefinition()).stream()
-                        .collect(Collectors.partitioningBy(ModelDiff::isRoutineLoadChange));
+                        .collect(Collectors.partitioningBy(ModelDiff::isRoutinePowerChange));
         List<Change> changes = requireNonNull(changesByRoutine.get(false));
-        List<Change> loads = requireNonNull(changesByRoutine.get(true));
+        List<Change> routine = requireNonNull(changesByRoutine.get(true));
+        List<Change> loads = routine.stream()
+                .filter(change -> change.elementType().equals("load"))
+                .toList();
         List<Finding> findings = new ArrayList<>(ChangeReviewer.reviewChanges(before, after));
         Set<Finding> oldFindings = new HashSet<>(ModelReview.reviewModel(before).findings());
         ModelReview.reviewModel(after).findings().stream()
@@ -69,8 +72,8 @@ public record ModelDiff(
                 findings.size(),
                 changes,
                 List.copyOf(findings),
-                new LoadChanges(
-                        loads.size(),
+                new PowerChanges(
+                        routine.size(),
                         loads.stream()
                                 .mapToDouble(load ->
                                         parsePowerMw(load.fields().getFirst().before()))
@@ -81,7 +84,7 @@ public record ModelDiff(
                                 .sum()));
     }
 
-    private static boolean isRoutineLoadChange(Change change) {
+    private static boolean isRoutinePowerChange(Change change) {
         if (change.fields().size() != 1 || !change.fields().getFirst().field().equals("activePowerMw")) {
             return false;
         }
@@ -101,6 +104,6 @@ public record ModelDiff(
                 findingCount,
                 changes.stream().limit(maxCount).toList(),
                 findings.stream().limit(maxCount).toList(),
-                loadChanges);
+                powerChanges);
     }
 }

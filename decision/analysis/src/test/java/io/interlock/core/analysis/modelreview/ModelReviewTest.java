@@ -43,8 +43,9 @@ class ModelReviewTest {
                 createLoads(10.0, 0.1, 10.0, null, 5.0), createLoads(12.0, 0.9, 10_000.0, 3.0, 5.0));
 
         assertThat(diff.changes()).extracting(ModelDiff.Change::id).containsExactly("D2", "D3");
-        assertThat(diff.loadChanges().describe())
-                .isEqualTo("2 further load(s) change only their activePowerMw, in total from 10.1 to 12.9 MW.");
+        assertThat(diff.powerChanges().describe())
+                .isEqualTo(
+                        "2 further loads and sources change only their activePowerMw, the loads in total from 10.1 to 12.9 MW.");
     }
 
     private static GridModel createLoads(Double... powersMw) {
@@ -61,7 +62,7 @@ class ModelReviewTest {
     void ignoresOrderOfLineEnds() {
         assertThat(compareNetworks(
                         createConnectedNetwork(), createNetworkWithGap().addLine("L", "c", "b")))
-                .isEqualTo(new ModelDiff(0, 0, List.of(), List.of(), new ModelDiff.LoadChanges(0, 0, 0)));
+                .isEqualTo(new ModelDiff(0, 0, List.of(), List.of(), new ModelDiff.PowerChanges(0, 0, 0)));
     }
 
     @Test
@@ -72,7 +73,7 @@ class ModelReviewTest {
                 .extracting(Finding::code)
                 .containsExactly("CONNECTION_REMOVED", "LOAD_WITHOUT_SOURCE");
         assertThat(diff.limitEntries(1))
-                .isEqualTo(new ModelDiff(1, 2, diff.changes(), diff.findings().subList(0, 1), diff.loadChanges()));
+                .isEqualTo(new ModelDiff(1, 2, diff.changes(), diff.findings().subList(0, 1), diff.powerChanges()));
     }
 
     @Test
