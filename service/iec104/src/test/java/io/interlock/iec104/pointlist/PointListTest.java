@@ -40,6 +40,9 @@ class PointListTest {
 "'-1,5" | -1.5
 \u22121E-3 | -0.001
 +1.2500 | 1.25
+            "1,250.5" | 1250.5
+            "-1.250,5" | -1250.5
+            1 250 | 1250
 """)
     void readsTheSignedScaleOfPower(String cell, double expected) {
         PointList pointList = parseText(POWER_HEADER + "A,load:D,scaled,5,2,," + cell);

@@ -32,6 +32,10 @@ public record CsvTable(List<String> ignoredColumns, List<Row> rows) {
     private static final Pattern DECIMAL =
             Pattern.compile("(?:('?[-\\u2212])|\\+)?((?:\\d{0,12}[.,])?\\d{1,20}(?:[eE][+-]?\\d{1,2})?)");
 
+    /** A thousands separator is unambiguous if it is a space, or precedes another decimal separator. */
+    private static final Pattern GROUPED_DECIMAL =
+            Pattern.compile("-?[1-9]\\d{0,2}(\\h|,(?=.*\\.)|\\.(?=.*,))\\d{3}(?:\\1\\d{3})*(?:(?!\\1)[.,]\\d+)?");
+
     private static final Pattern THOUSANDS_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 
     private static final String SEPARATORS = ",;\t|";
@@ -73,7 +77,9 @@ public record CsvTable(List<String> ignoredColumns, List<Row> rows) {
 
         /** Accepts a sign, an exponent, and a decimal point or comma. Returns NaN for other text, and throws if a separator is ambiguous. */
         public double getDecimal(String column) {
-            Matcher number = DECIMAL.matcher(get(column));
+            Matcher grouped = GROUPED_DECIMAL.matcher(get(column));
+            Matcher number =
+                    DECIMAL.matcher(grouped.matches() ? get(column).replace(grouped.group(1), "") : get(column));
             if (!number.matches()) {
                 return Double.NaN;
             }

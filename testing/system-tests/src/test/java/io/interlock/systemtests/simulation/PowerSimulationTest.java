@@ -178,6 +178,30 @@ class PowerSimulationTest {
     }
 
     @Test
+    void cachedPowerIsAsOldAsTheEventBacklog() {
+        Iec104Field field = Iec104Field.create(
+                MODEL, Map.of("A", Set.of(OutstationBehavior.CACHED_REPLIES)), directory.resolve("points.csv"));
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, RuleModes.DEFAULTS, field, null, MODEL);
+        // With a window of 12 frames, this limits the link to 40 frames a second.
+        cluster.world.setRouteDelay((from, to) -> from.equals("A") || to.equals("A") ? MILLISECONDS.toNanos(150) : 0);
+        cluster.runForMs(3_000);
+        assertReadingsFollowTheField(cluster);
+
+        for (int index = 0; index < 96; index++) {
+            cluster.moveDevice(
+                    "A.Q9", index % 2 == 0 ? ControlMessages.Indication.INTERMEDIATE : ControlMessages.Indication.OPEN);
+            cluster.runForMs(1);
+        }
+        cluster.runForMs(2_500);
+        assertThat(cluster.hasFreshLeader()).isTrue();
+        assertThat(cluster.log.getState().getPowerReadings().getPowerMw(POINTS.getLoadPoint(0)))
+                .isNaN();
+
+        cluster.runForMs(15_000);
+        assertReadingsFollowTheField(cluster);
+    }
+
+    @Test
     void staysFreshWhileEitherGatewayFails() {
         SimulatedCluster cluster = startCluster(0);
         for (String gateway : SimulatedCluster.GATEWAYS) {

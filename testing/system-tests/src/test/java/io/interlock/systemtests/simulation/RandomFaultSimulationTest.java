@@ -18,8 +18,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
@@ -32,19 +30,6 @@ class RandomFaultSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
     private static final int SEED_COUNT = Integer.getInteger(
             "simulation.seedCount", Math.min(400, 50 * Runtime.getRuntime().availableProcessors()));
-
-    private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
-    private final Level originalLevel = rootLogger.getLevel();
-
-    @BeforeEach
-    void silenceLog() {
-        rootLogger.setLevel(SEED_COUNT == 1 ? originalLevel : Level.OFF);
-    }
-
-    @AfterEach
-    void restoreLogLevel() {
-        rootLogger.setLevel(originalLevel);
-    }
 
     @Test
     void keepsEveryPromiseAndResumesAfterHealing() {
@@ -100,7 +85,19 @@ class RandomFaultSimulationTest {
         assertThat(List.of(holdCount.sum(), reclosingCount.sum())).allMatch(count -> count >= seedCount / 2);
     }
 
+    /** Only a single seed writes its log. */
     static void runSeeds(int seedCount, LongFunction<SimulationRun.Summary> run) {
+        Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+        Level originalLevel = rootLogger.getLevel();
+        rootLogger.setLevel(seedCount == 1 ? originalLevel : Level.OFF);
+        try {
+            checkSeeds(seedCount, run);
+        } finally {
+            rootLogger.setLevel(originalLevel);
+        }
+    }
+
+    private static void checkSeeds(int seedCount, LongFunction<SimulationRun.Summary> run) {
         Map<Long, Throwable> failureBySeed = Collections.synchronizedMap(new TreeMap<>());
         List<SimulationRun.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
