@@ -29,7 +29,7 @@ function createBranchRow(label, { powerMw, ratingMw }) {
     return createLoadingRow(label, undefined, "not measured");
   }
   const percent = (100 * powerMw) / ratingMw;
-  return createLoadingRow(label, percent, `${Math.ceil(percent)}% of ${formatPower(ratingMw)}`);
+  return createLoadingRow(label, percent, `${Math.round(percent)}% of ${formatPower(ratingMw)}`);
 }
 
 /** Returns the loading of `equipment`, if the station event `state` has one. */
@@ -53,7 +53,7 @@ export function createStationLoadings({ station, loadings = [] }) {
 /** `percentsByLine` has the values of the overview, and `createLabel` takes a line's id. */
 export function createMostLoadedLines(percentsByLine, createLabel) {
   const lines = [...percentsByLine]
-    .filter(([, percent]) => percent >= 0)
+    .filter(([, percent]) => percent > 0)
     .sort(([firstId, first], [secondId, second]) => second - first || (firstId < secondId ? -1 : 1));
   return (
     lines.length > 0 && [

@@ -71,6 +71,20 @@ public final class Restrictions {
         return state.findSourceMark(model.getSources().getId(source));
     }
 
+    public boolean hasAvailableSource(int node) {
+        return hasAvailableSource(state, node);
+    }
+
+    /** Returns whether {@code node} has a grid-forming source that is not marked as unavailable. */
+    static boolean hasAvailableSource(InterlockState state, int node) {
+        GridModel model = state.getModel();
+        return model.hasFormingSource(node)
+                && model.getNodeSources(node)
+                        .intStream()
+                        .mapToObj(model.getDefinition().sources()::get)
+                        .anyMatch(source -> !source.gridFollowing() && state.findSourceMark(source.id()) == null);
+    }
+
     public List<Tag> getTags() {
         return state.getTags();
     }

@@ -36,11 +36,7 @@ final class SingleFeeds {
     SingleFeeds(InterlockState state, IntPredicate isClosedInBaseline, IntPredicate isClosedAfter) {
         model = state.getModel();
         adjacency = model.getAdjacency();
-        IntPredicate hasSource = node -> model.hasFormingSource(node)
-                && model.getNodeSources(node)
-                        .intStream()
-                        .mapToObj(model.getDefinition().sources()::get)
-                        .anyMatch(source -> !source.gridFollowing() && state.findSourceMark(source.id()) == null);
+        IntPredicate hasSource = node -> Restrictions.hasAvailableSource(state, node);
         baseline = new FeedSearch(model, isClosedInBaseline, hasSource);
         after = new FeedSearch(model, isClosedAfter, hasSource);
     }

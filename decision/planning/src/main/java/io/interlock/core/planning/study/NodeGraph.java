@@ -4,19 +4,17 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Adjacency;
-import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelMemo;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.ComponentLabels;
-import io.interlock.core.prover.topology.IndexSet;
+import io.interlock.core.prover.topology.NodeSearch;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -34,7 +32,7 @@ public final class NodeGraph {
     private final NormalState normalState;
     private final Adjacency adjacency;
     private final TopologyState topology;
-    private final ArrayDeque<IndexSet> spareSets = new ArrayDeque<>();
+    private final NodeSearch search;
 
     private BitSet possiblySupplied = new BitSet();
     private long possiblySuppliedChangeCount = -1;
@@ -56,6 +54,7 @@ public final class NodeGraph {
         model = topology.getModel();
         normalState = NORMAL_STATES.getValue(model);
         adjacency = model.getAdjacency();
+        search = new NodeSearch(model);
     }
 
     public GridModel getModel() {
@@ -278,7 +277,7 @@ public final class NodeGraph {
             int node = stack.popInt();
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                 int target = adjacency.getTarget(edge);
-                if (!region.get(target) && isCrossed(edge, isPassable, true)) {
+                if (!region.get(target) && search.isCrossed(edge, isPassable)) {
                     region.set(target);
                     stack.push(target);
                 }
@@ -290,7 +289,7 @@ public final class NodeGraph {
     /** Returns the nodes that {@code node} reaches through the switches that {@code isPassable} alone. */
     public IntSet collectSwitchgear(int node, IntPredicate isPassable) {
         IntSet region = new IntLinkedOpenHashSet();
-        traverseNodes(IntStream.of(node), isPassable, false, other -> !region.add(other));
+        search.searchSwitchgear(IntStream.of(node), isPassable, other -> !region.add(other));
         return region;
     }
 
@@ -301,35 +300,7 @@ public final class NodeGraph {
 
     /** Visits the same nodes as {@link #collectRegion}, breadth first, and returns true as soon as one {@code isTarget}. */
     public boolean searchRegion(IntStream start, IntPredicate isPassable, IntPredicate isTarget) {
-        return traverseNodes(start, isPassable, true, isTarget);
-    }
-
-    private boolean traverseNodes(
-            IntStream start, IntPredicate isPassable, boolean crossesBranches, IntPredicate isTarget) {
-        // A predicate may start another search.
-        IndexSet visited = spareSets.isEmpty() ? new IndexSet(model.getNodes().size()) : spareSets.pop();
-        start.forEachOrdered(visited::add);
-        boolean isFound = false;
-        for (int index = 0; index < visited.size() && !isFound; index++) {
-            int node = visited.getMember(index);
-            isFound = isTarget.test(node);
-            for (int edge = adjacency.getFirstEdge(node); !isFound && edge < adjacency.getFirstEdge(node + 1); edge++) {
-                int target = adjacency.getTarget(edge);
-                if (!visited.contains(target) && isCrossed(edge, isPassable, crossesBranches)) {
-                    visited.add(target);
-                }
-            }
-        }
-        visited.clear();
-        spareSets.push(visited);
-        return isFound;
-    }
-
-    private boolean isCrossed(int edge, IntPredicate isPassable, boolean crossesBranches) {
-        EdgeKind kind = adjacency.getKind(edge);
-        return kind.isSwitch()
-                ? isPassable.test(adjacency.getElement(edge))
-                : crossesBranches && kind != EdgeKind.EXTERNAL;
+        return search.searchRegion(start, isPassable, isTarget);
     }
 
     private IntStream getEdges(int node) {

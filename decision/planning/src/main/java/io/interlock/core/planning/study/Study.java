@@ -6,6 +6,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.decider.check.SafetyChecker;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -158,11 +159,14 @@ public final class Study {
         return flows;
     }
 
-    /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. The study must have no command yet. */
+    /** Returns the reasons that refuse {@code command} from an operator, which include those for withdrawn releases. */
     public List<Reason> checkCommandWithReleases(Command command) {
-        return new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null, null)
-                .checkCommand(command)
-                .reasons();
+        return addOverloads(
+                command,
+                new SafetyChecker(state, topology, /* checksReleases= */ true, state.getLogTimeMs(), null, null)
+                        .checkCommand(command).reasons().stream()
+                                .filter(reason -> reason.code() != ReasonCode.BRANCH_OVERLOAD)
+                                .toList());
     }
 
     /** Returns the rules that a portable earth at {@code node} would violate. */

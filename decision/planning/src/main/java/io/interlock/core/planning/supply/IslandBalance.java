@@ -3,7 +3,6 @@ package io.interlock.core.planning.supply;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.interlock.core.api.SourceMark;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
@@ -32,7 +31,6 @@ final class IslandBalance {
         private double capacityMw;
         private double loadMw;
         private int largestSource = IdIndex.ABSENT;
-        private @Nullable SourceMark mark;
         private boolean isOverloaded;
 
         /** The grid-forming ones, available or not. */
@@ -63,12 +61,6 @@ final class IslandBalance {
         int getLargestSource() {
             return largestSource;
         }
-
-        /** Returns the mark of one of its sources if all of them are unavailable, and else null. */
-        @Nullable
-        SourceMark findBlockingMark() {
-            return largestSource == IdIndex.ABSENT ? mark : null;
-        }
     }
 
     private record PickUp(int stepIndex, PlannedStep step, Island island, double powerMw) {}
@@ -92,7 +84,7 @@ final class IslandBalance {
             }
         });
         for (Island island : islandsByRoot.values()) {
-            if (!areCapacitiesKnown && island.largestSource == IdIndex.ABSENT && island.mark == null) {
+            if (!areCapacitiesKnown && island.sources.isEmpty()) {
                 island.capacityMw = Double.POSITIVE_INFINITY;
             }
         }
@@ -148,10 +140,7 @@ final class IslandBalance {
             return;
         }
         island.sources.add(source);
-        SourceMark mark = plan.getRestrictions().findSourceMark(source);
-        if (mark != null) {
-            island.mark = mark;
-        } else {
+        if (plan.getRestrictions().findSourceMark(source) == null) {
             island.capacityMw += getCapacityMw(source);
             island.largestSource = selectLarger(island.largestSource, source);
         }

@@ -17,6 +17,8 @@ import io.interlock.core.planning.study.NodeGraph;
 import io.interlock.core.planning.study.RouteSearch.Hop;
 import io.interlock.core.planning.study.Study;
 import io.interlock.core.planning.supply.IslandBalance.Island;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -45,6 +47,9 @@ final class PickUpLimiter {
     /** Null if the model has no rating. */
     private final @Nullable RatingLimiter ratings;
 
+    /** The nodes that only unavailable sources energize. One of them may be synchronous with others through its external network. */
+    private final Int2ObjectMap<SourceMark> marksByNode = new Int2ObjectOpenHashMap<>();
+
     private boolean avoidsOverloadedIslands;
     private int priority = LoadPriorities.LAST;
     private @Nullable Blocker exceededLimit;
@@ -63,6 +68,19 @@ final class PickUpLimiter {
                         || plan.getRestrictions().findSourceMark(source) != null);
         ratings = DcLoadFlow.hasRatings(model) ? new RatingLimiter(plan) : null;
         balance = hasLimits || ratings != null ? new IslandBalance(plan) : null;
+        IntStream.range(0, model.getSources().size()).forEach(this::addMarkedRegion);
+    }
+
+    private void addMarkedRegion(int source) {
+        SourceMark mark = plan.getRestrictions().findSourceMark(source);
+        int start = model.getSourceNode(source);
+        if (mark != null
+                && study.isEnergized(start)
+                && !marksByNode.containsKey(start)
+                && !graph.searchRegion(IntStream.of(start), graph::isClosed, plan.getRestrictions()::hasAvailableSource)
+                && !model.getDefinition().sources().get(source).gridFollowing()) {
+            graph.collectRegion(IntStream.of(start), graph::isClosed).forEach(node -> marksByNode.put(node, mark));
+        }
     }
 
     /**
@@ -88,8 +106,8 @@ final class PickUpLimiter {
         if (balance == null) {
             return true;
         }
-        Island island = balance.findIsland(node);
-        return island.findBlockingMark() == null && !(avoidsOverloadedIslands && island.isOverloaded());
+        return !marksByNode.containsKey(node)
+                && !(avoidsOverloadedIslands && balance.findIsland(node).isOverloaded());
     }
 
     boolean hasLimits() {
@@ -112,7 +130,7 @@ final class PickUpLimiter {
     /** Returns why no step may use the island of the energized {@code node}, or null. */
     @Nullable
     Blocker findUnavailableSource(int node) {
-        SourceMark mark = balance == null ? null : balance.findIsland(node).findBlockingMark();
+        SourceMark mark = marksByNode.get(node);
         return mark == null
                 ? null
                 : new Blocker(

@@ -109,6 +109,21 @@ class SupplyLimitsTest {
         });
     }
 
+    @Test
+    void skipsAnUnavailableTieToAnExternalNetworkThatHasAnother() {
+        SimulatedGrid grid = createBlackout(
+                new TestNetworkBuilder()
+                        .addSource("G", "g", "neighbor")
+                        .addSource("H", "h", "neighbor")
+                        .addBreaker("G0", "g", "bus", CLOSED)
+                        .addBreaker("H0", "h", "bus", CLOSED)
+                        .addLoad("D", "bus"),
+                "G0",
+                "H0");
+        markUnavailable(grid, "G");
+        assertThat(listSteps(executePlan(grid, WHOLE_CAPACITY))).containsExactly("CLOSE H0");
+    }
+
     /** No relay can synchronize H, so it can only supply D1 as an island of its own. */
     @Test
     void suppliesALoadFromAnotherIslandIfTheNearestIsFull() {

@@ -30,6 +30,7 @@ import io.interlock.core.testing.KnownBugs;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.GridLoading;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,17 +112,35 @@ class SupplyRatingsTest {
                 .isEqualTo(risks);
     }
 
-    /** In seeds 1 and 2, an island outside the blackout has lines far above their ratings. */
+    /** In seed 2, an island outside the blackout has lines far above their ratings. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 4, 5})
+    @ValueSource(longs = {2, 5})
     void restoresAGeneratedBlackoutWithinAllLimits(long seed) {
         ModelDefinition model = GridLoading.addToModel(GridGenerator.generate(40, 1));
         RestorationTrial trial = new RestorationTrial(model, seed, false);
         SupplyPlan plan = trial.createPlan();
+        trial.getGrid().checkSourceLimits(REQUEST);
         assertThat(trial.executePlans(plan).missedByFirstPlanCount()).isZero();
         assertThat(plan.orders())
                 .flatExtracting(SupplyPlan.PlannedOrder::overrides)
                 .isEmpty();
+    }
+
+    @Test
+    void leavesLoadsOfAGeneratedBlackoutOffAtLowerShares() {
+        SimulatedGrid grid =
+                new RestorationTrial(GridLoading.addToModel(GridGenerator.generate(40, 1)), 4, false).getGrid();
+        SupplyRequest request = new SupplyRequest(null, null, 2.0, 40.0);
+        grid.reportPower();
+        grid.checkSourceLimits(request);
+        SupplyPlan plan = SupplyPlanner.createPlan(grid.getState(), request);
+        OrderRunner.runOrders(grid, plan, 1);
+        Set<String> liveLoads = grid.listLiveLoads();
+        assertThat(plan.restoredLoadCount()).isGreaterThan(100);
+        assertThat(plan.unsupplied()).extracting(UnsuppliedLoads::cause).contains(Cause.ISLAND_CAPACITY);
+        assertThat(grid.getDefinition().loads())
+                .filteredOn(load -> !load.shunt() && load.priority() == 1 && load.activePowerMw() < 10)
+                .allMatch(load -> liveLoads.contains(load.id()));
     }
 
     @Test

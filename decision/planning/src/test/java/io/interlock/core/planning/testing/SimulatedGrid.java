@@ -13,6 +13,7 @@ import io.interlock.core.api.TagKind;
 import io.interlock.core.api.schedule.Plan;
 import io.interlock.core.api.schedule.PlanRequest;
 import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.decider.TestInterlock;
 import io.interlock.core.model.Action;
@@ -25,6 +26,7 @@ import io.interlock.core.state.table.RecentMovements;
 import io.interlock.generator.GridGenerator;
 import io.interlock.generator.physics.LoadFlow;
 import io.interlock.generator.physics.PhysicalGrid;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +46,8 @@ public final class SimulatedGrid {
     private final LoadFlow loadFlow;
 
     private final Set<String> silentStations = new HashSet<>();
+
+    private SupplyRequest sourceLimits;
 
     public SimulatedGrid(ModelDefinition definition) {
         this.definition = definition;
@@ -186,7 +190,35 @@ public final class SimulatedGrid {
                 .as(decision.device())
                 .isNull();
         interlock.executeInField(decision);
+        Set<String> liveBefore = sourceLimits == null ? Set.of() : listLiveLoads();
         physics.setClosed(device, decision.action() == Action.CLOSE, this::reportSensors);
+        if (sourceLimits != null && listLiveLoads().size() > liveBefore.size()) {
+            physics.findIslands().forEach(island -> assertSourceLimits(island, liveBefore, decision.device()));
+        }
+    }
+
+    /** Asserts from now on that each command which picks up load stays within the shares of {@code request}. */
+    public void checkSourceLimits(SupplyRequest request) {
+        sourceLimits = request;
+    }
+
+    private void assertSourceLimits(BitSet island, Set<String> liveBefore, String device) {
+        double capacityMw = definition.sources().stream()
+                .filter(source -> !source.gridFollowing() && island.get(physics.getNodeIndex(source.node())))
+                .mapToDouble(ModelDefinition.Source::maxPowerMw)
+                .sum();
+        Map<Boolean, Double> loadsMwByIsNew = definition.loads().stream()
+                .filter(load -> island.get(physics.getNodeIndex(load.node())))
+                .collect(Collectors.partitioningBy(
+                        load -> !liveBefore.contains(load.id()),
+                        Collectors.summingDouble(ModelDefinition.Load::activePowerMw)));
+        double pickUpMw = loadsMwByIsNew.get(true);
+        if (pickUpMw > 0) {
+            assertThat(100 * pickUpMw / capacityMw).as(device).isLessThanOrEqualTo(sourceLimits.resolveStepPercent());
+            assertThat(100 * (pickUpMw + loadsMwByIsNew.get(false)) / capacityMw)
+                    .as(device)
+                    .isLessThanOrEqualTo(sourceLimits.resolveIslandPercent());
+        }
     }
 
     private Decision dispatchCommand(ScheduleStep step, boolean mayOverride) {
