@@ -38,12 +38,12 @@ final class CheckScheduler {
     /** From the admission of a request until its searches leave claims undecided. It leaves time for two round trips between sites. */
     static final long MAX_SEARCH_TIME_MS = 180;
 
-    /** About 30 ms. A check gets these steps however late it is, so that a pause or a backlog leaves no easy command undecided. */
+    /** About 100 ms at 4,200 stations. A check gets these steps however late it is, so that a pause or a backlog leaves no easy command undecided. */
     private static final long MIN_SEARCH_STEPS = 160_000;
 
-    private static final long STEPS_PER_MS = 5_000;
+    private static final long STEPS_PER_MS = 1_500;
 
-    /** About 3 ms. */
+    /** About 13 ms at 4,200 stations. */
     private static final long SHORT_CHECK_STEPS = 20_000;
 
     /** After this many outdated or blocked attempts, the state thread checks the command itself, which nothing can outdate. */
