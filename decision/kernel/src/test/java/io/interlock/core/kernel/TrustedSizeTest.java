@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** A bug in any line of this module can cause a wrong permit. Who raises the limit also updates docs/safety.md. */
 class TrustedSizeTest {
-    private static final int MAX_LINE_COUNT = 5_830;
+    private static final int MAX_LINE_COUNT = 5_770;
     private static final Pattern UNCOUNTED_LINE = Pattern.compile("\\s*($|import |package |/\\*|\\*|//)");
 
     @Test

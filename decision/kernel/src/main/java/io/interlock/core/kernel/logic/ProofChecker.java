@@ -99,10 +99,6 @@ public final class ProofChecker {
                                             && literal.atom().impliesAtom(cut.atom(), worlds))
                             && checkCut(worlds, required, cut, traversal, getRemainingSteps());
                 }
-                case Step.MissingLoop step -> {
-                    return LoopCheck.checkStep(
-                            worlds, collectRequired(formula, new HashSet<>()), step, traversal, getRemainingSteps());
-                }
                 default -> {
                     return false;
                 }

@@ -38,9 +38,6 @@ public sealed interface Step {
     /** Ends a case: its formula requires the atom of {@code cut}, and the other required literals block all its paths. */
     record BlockedPath(Cut cut) implements Step {}
 
-    /** Ends a case: its formula requires the connection {@code loop} without the {@code bypass}, but the other literals block each such path. Never logged. */
-    record MissingLoop(Atom loop, Atom bypass) implements Step {}
-
     /** A first step that selects some of the worlds, where the claim allows it. */
     sealed interface Selection extends Step {}
 

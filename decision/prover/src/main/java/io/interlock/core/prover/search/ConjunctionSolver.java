@@ -53,7 +53,6 @@ final class ConjunctionSolver {
     private final Set<Frame> negativeFrames = new ObjectArraySet<>();
     private final Budget budget;
     private final PathRouter router;
-    private boolean hasTriedLoop;
 
     sealed interface Result {}
 
@@ -120,10 +119,6 @@ final class ConjunctionSolver {
         if (refuted != null) {
             return refuted;
         }
-        Result loopResult = violation == null ? null : solveLoop(cache, required, violation.literal.atom(), depth);
-        if (loopResult != null) {
-            return loopResult;
-        }
         int framePoint = findFramePoint(worlds);
         if (framePoint != IdIndex.ABSENT) {
             return splitOnPoint(cache, framePoint, depth);
@@ -175,29 +170,6 @@ final class ConjunctionSolver {
             }
         }
         return null;
-    }
-
-    /** Decides whether a loop can replace the {@code forbidden} bypass, or returns null. It tries once, because later cases differ little. */
-    private @Nullable Result solveLoop(SearchCache cache, List<Literal> required, Atom forbidden, int depth) {
-        LoopRouter loopRouter = hasTriedLoop ? null : LoopRouter.findRouter(literals, forbidden, cache.worlds, budget);
-        if (loopRouter == null) {
-            return null;
-        }
-        hasTriedLoop = true;
-        Step.MissingLoop step = cache.workspace.isProofLogged() ? null : loopRouter.findRefutation(cache);
-        if (step == null) {
-            IntList points = loopRouter.findWorld(
-                    cache, required, closed -> findForbiddenPath(cache.withValues(closed, true)) == null);
-            return points == null ? null : new Satisfied(points);
-        } else if (!isDecided(step.loop())) {
-            return splitOnAtom(cache, step.loop(), depth);
-        } else if (!literals.contains(new Literal(step.loop(), true))) {
-            return null;
-        }
-        Set<Literal> core = new HashSet<>(
-                findCore(step.loop(), Barrier.deriveFrom(literals, step.loop(), cache.worlds), cache.worlds));
-        core.add(new Literal(forbidden, false));
-        return new Refuted(core, List.of(step));
     }
 
     private boolean isDecided(Atom atom) {

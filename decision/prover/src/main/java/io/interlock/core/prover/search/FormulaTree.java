@@ -35,9 +35,6 @@ final class FormulaTree {
 
     private static final int MAX_UNDECIDED_ELEMENTS = 2;
 
-    /** Evaluating a node again reads no graph. See journal/silent-areas.md. */
-    private static final int EVALUATIONS_PER_STEP = 4;
-
     private final Bounds bounds;
     private final Budget budget;
     private final Node root;
@@ -50,8 +47,6 @@ final class FormulaTree {
     private Object currentCase = new Object();
     /** The number of the current evaluation, within which a decided value stays. */
     private int evaluationNumber;
-
-    private int evaluatedNodeCount;
 
     FormulaTree(Formula formula, Bounds bounds, Budget budget) {
         this.bounds = bounds;
@@ -378,9 +373,7 @@ final class FormulaTree {
                 return value;
             }
             valueNumber = evaluationNumber;
-            if (++evaluatedNodeCount % EVALUATIONS_PER_STEP == 0) {
-                budget.addSteps(1);
-            }
+            budget.addSteps(1);
             if (scope.isExact() && isRedundant() && isRequired()) {
                 value = Truth.TRUE;
             } else if (formula instanceof Literal literal) {

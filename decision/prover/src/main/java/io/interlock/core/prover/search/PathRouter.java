@@ -25,7 +25,7 @@ final class PathRouter {
     static final int CERTAIN_PATH_VISITS = 384;
 
     /** The nodes of one certain component that a {@link BarrierFilter} examines at first, and after a failure. */
-    static final int SHORT_COMPONENT_SIZE = 256;
+    private static final int SHORT_COMPONENT_SIZE = 256;
 
     static final int LONG_COMPONENT_SIZE = 2_048;
 
@@ -90,7 +90,7 @@ final class PathRouter {
     }
 
     /** Adds the points of {@code path}, from its start, that are uncertain in {@code worlds}. */
-    static void addUncertainPoints(SearchGraph graph, Atom atom, PathFinder.Result path, IntList points) {
+    private static void addUncertainPoints(SearchGraph graph, Atom atom, PathFinder.Result path, IntList points) {
         WorldSet worlds = graph.worlds;
         GridModel model = worlds.getFacts().getModel();
         path.edges().forEach(edge -> {

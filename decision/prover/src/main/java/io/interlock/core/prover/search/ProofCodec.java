@@ -132,8 +132,6 @@ public final class ProofCodec {
                     writeInt(POINT_SPLIT);
                     writeInt(point - origin.device());
                 }
-                case Step.MissingLoop unused ->
-                    throw new IllegalArgumentException("the log has no encoding for " + step);
                 case Step.Component component -> writeAtom(COMPONENT, component.atom());
                 case Step.AtomSplit(Atom atom) -> writeAtom(ATOM_SPLIT, atom);
                 case Step.PermitPositions unused ->

@@ -103,7 +103,6 @@ public final class ProofSearch implements Prover {
                 || ((claim.kind() == Claim.Kind.PERMIT_PASSES || claim.kind() == Claim.Kind.PERMIT_STILL_PASSES)
                         && expectsSupport(claim));
         workspace.setNeedsSupport(needsSupport);
-        workspace.setProofLogged(claim.kind() == Claim.Kind.COMMAND_PASSES);
         Solution solution = switch (claim.kind()) {
             case PASSES_AFTER_OPENING, PASSES_AFTER_RECLOSE -> solveFormula(claim.formula(), claim.facts());
             case PASSES_WITHOUT_SENSORS -> solveBriefly(claim.formula(), claim.facts());

@@ -42,7 +42,6 @@ public final class Workspace {
     private int unchargedVisitCount;
     private boolean stopsAfterRules;
     private boolean needsSupport;
-    private boolean isProofLogged;
 
     /** The generation of {@link #pool} in the latest check that searched the contracted graph. */
     private long contractedCheck = -1;
@@ -77,15 +76,6 @@ public final class Workspace {
     /** Tells whether the kernel records a support for the next proof, which it can only do for one of single nodes. */
     void setNeedsSupport(boolean needsSupport) {
         this.needsSupport = needsSupport;
-    }
-
-    /** Tells whether the next proof may be logged, and so must have only the steps that {@link ProofCodec} encodes. */
-    void setProofLogged(boolean isProofLogged) {
-        this.isProofLogged = isProofLogged;
-    }
-
-    boolean isProofLogged() {
-        return isProofLogged;
     }
 
     /** Returns whether a search should skip the attempt on single nodes, because an earlier one of this check was long. */
