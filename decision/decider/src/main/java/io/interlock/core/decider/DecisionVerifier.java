@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,7 @@ public final class DecisionVerifier {
                 ? null
                 : Objects.requireNonNullElse(logged.proof(), new EncodedProof(new byte[0]));
         try {
-            EntryContent.Answer replayed = check == null
+            Supplier<EntryContent.@Nullable Answer> replay = () -> check == null
                     ? RequestRouter.answerRequest(
                             new DecisionContext(
                                     context,
@@ -115,6 +116,12 @@ public final class DecisionVerifier {
                                     new SearchResults(context.getVersion(), entry.logTimeMs())),
                             submission)
                     : replayConcurrentCheck(context, loggedDecision, check, proof);
+            // One certain, locked reason in common makes two refusals agree, whatever their further reasons are.
+            EntryContent.Answer brief = proof == null && isLocked(logged)
+                    ? context.getTopology().getWorkspace().runWithoutDetails(replay)
+                    : null;
+            EntryContent.Answer replayed =
+                    brief != null && confirmsLockedReason(brief, decision) ? brief : replay.get();
             if (replayed == null) {
                 return subject + " does not hold both on its network version and on the predecessor of its entry";
             }
@@ -207,6 +214,14 @@ public final class DecisionVerifier {
         Decision decision = (Decision) answer.receipt().reply();
         return decision.reasons().stream().anyMatch(Reason::undecided)
                 || decision.notes().stream().anyMatch(Verdict::isUndecidedRuleNote);
+    }
+
+    private static boolean confirmsLockedReason(EntryContent.Answer replayed, Decision logged) {
+        return ((Decision) replayed.receipt().reply())
+                .reasons().stream()
+                        .filter(reason -> reason.mode() == RuleMode.LOCKED && !reason.undecided())
+                        .anyMatch(reason ->
+                                logged.reasons().stream().map(Reason::code).anyMatch(reason.code()::equals));
     }
 
     private static boolean isLocked(EntryContent.Answer answer) {

@@ -17,6 +17,7 @@ import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.TelemetryBatch;
@@ -100,6 +101,31 @@ class LogValidityTest {
                 .extracting(Reason::code)
                 .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.LOAD_INTERRUPTION);
         assertThat(verifyAsRefusal(predecessor, reasons, SafetyChecker.EVALUATOR_VERSION))
+                .isNotNull();
+    }
+
+    /** The close violates two locked rules, and a verification first looks for only one. */
+    @Test
+    void acceptsALockedRefusalOnlyForOneOfItsReasons() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "a")
+                .addDisconnector("Q1", "a", "b", Position.OPEN)
+                .addEarthingSwitch("Q8", "b", Position.CLOSED)
+                .addLoad("D", "b")
+                .buildDefinition());
+        InterlockState predecessor = interlock.getState().copy();
+        List<Reason> reasons = interlock.requestPermit("alice", "Q1", CLOSE).reasons().stream()
+                .filter(reason -> reason.mode() == RuleMode.LOCKED)
+                .toList();
+        List<Reason> unrelated = List.of(Reason.of(ReasonCode.DEVICE_RESERVED, "reserved"));
+
+        assertThat(reasons)
+                .hasSizeGreaterThan(1)
+                .allSatisfy(reason -> assertThat(
+                                verifyAsRefusal(predecessor, List.of(reason), SafetyChecker.EVALUATOR_VERSION))
+                        .isNull());
+        assertThat(unrelated.getFirst().mode()).isEqualTo(RuleMode.LOCKED);
+        assertThat(verifyAsRefusal(predecessor, unrelated, SafetyChecker.EVALUATOR_VERSION))
                 .isNotNull();
     }
 

@@ -45,13 +45,14 @@ final class SilentAreas {
 
     /** The grid components must be current. */
     void joinStations() {
+        int[] coarseVertices = stations.coarseVertexByStation;
         recordsByArea.clear();
         Arrays.setAll(areaByStation, station -> station);
         Arrays.fill(nextStations, IdIndex.ABSENT);
         for (int port = 0; port < stationByPort.length; port++) {
             // The root is the lowest port, so this resets its entry first.
             isExactByRoot[port] = (components.getPlainFeatures(port) & Feature.VOLTAGE) != 0;
-            isExactByRoot[components.getRoot(port)] |= !isCoarse(stationByPort[port]);
+            isExactByRoot[components.getRoot(port)] |= coarseVertices[stationByPort[port]] == IdIndex.ABSENT;
         }
         for (int port = 0; port < stationByPort.length; port++) {
             if (!isExactByRoot[components.getRoot(port)]) {
@@ -75,7 +76,7 @@ final class SilentAreas {
             return isExactByRoot[components.getRoot(~label)] ? IdIndex.ABSENT : areaByStation[stationByPort[~label]];
         }
         int station = model.getNodeStation(node);
-        return isCoarse(station) ? areaByStation[station] : IdIndex.ABSENT;
+        return stations.coarseVertexByStation[station] == IdIndex.ABSENT ? IdIndex.ABSENT : areaByStation[station];
     }
 
     /** As a coarse record, it has all features of its points, and lists only the points that have a permit or are in travel. */
@@ -112,9 +113,5 @@ final class SilentAreas {
                 builder.points.add(record.getElement(index));
             }
         }
-    }
-
-    private boolean isCoarse(int station) {
-        return stations.coarseVertexByStation[station] != IdIndex.ABSENT;
     }
 }

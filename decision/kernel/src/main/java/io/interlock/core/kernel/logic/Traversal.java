@@ -28,6 +28,7 @@ public final class Traversal {
     private static final int VISITED = -2;
 
     private static final int EXITS_PER_STEP = 8;
+    private static final int UNWATCHED_DIVISOR = 8;
 
     /** The searches of {@link #acceptsRegion} on the contraction. A coarser level is faster in a silent area, but may reject a valid region. */
     private static final List<Attempt> ATTEMPTS = List.of(
@@ -115,7 +116,9 @@ public final class Traversal {
         long firstStep = meter.getStepCount();
         if (facts.recorder() != null || !graphs.isCurrent(facts)) {
             Graph nodes = SingleNodeGraph.of(facts);
-            long nodeLimit = Math.min(stepLimit, graphs.getNodeStepLimit());
+            // Without a support to keep, only the readings around a small region are of use, for the basis of a permit.
+            boolean isShort = facts.recorder() != null && !facts.recorder().isWatchable() && graphs.isCurrent(facts);
+            long nodeLimit = Math.min(stepLimit, graphs.getNodeStepLimit() / (isShort ? UNWATCHED_DIVISOR : 1));
             if (visitRegion(
                     nodes,
                     worlds,

@@ -33,6 +33,7 @@ public final class Support {
         private int[] keys = new int[BLOCK_SIZE];
         private int[] requirements = new int[BLOCK_SIZE];
         private int readCount;
+        private boolean isWatchable = true;
 
         private static Recorder ofUnwatchableRead() {
             Recorder recorder = new Recorder();
@@ -49,7 +50,13 @@ public final class Support {
             return readCount;
         }
 
+        /** Returns false once no facts can agree with the reads. */
+        public boolean isWatchable() {
+            return isWatchable;
+        }
+
         public void clear() {
+            isWatchable = true;
             readCount = 0;
         }
 
@@ -67,17 +74,17 @@ public final class Support {
             }
             keys[readCount] = key;
             requirements[readCount++] = requirement;
+            isWatchable &= requirement != 0;
         }
     }
 
     public Support(Recorder recorder) {
         int count = 0;
-        boolean isSatisfiable = true;
+
         for (int index = 0; index < recorder.readCount; index++) {
             count += recorder.requirements[index] == ANY_STATUS ? 0 : 1;
-            isSatisfiable &= recorder.requirements[index] != 0;
         }
-        isWatchable = isSatisfiable;
+        isWatchable = recorder.isWatchable;
         keys = new int[count];
         requirements = new int[count];
         for (int index = 0, next = 0; next < count; index++) {

@@ -122,7 +122,7 @@ public final class ProofSearch implements Prover {
                 && solution instanceof Solution.Witness
                 && isLocked.test(claim.rule())) {
             isRefused = true;
-            stepLimit = Math.min(stepLimit, DETAIL_SEARCH_STEPS);
+            stepLimit = Math.min(stepLimit, getDetailSteps());
             remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
@@ -344,7 +344,11 @@ public final class ProofSearch implements Prover {
     }
 
     private Budget createShortBudget(long furtherSteps) {
-        return new Budget(workspace, isRefused ? DETAIL_SEARCH_STEPS : SHORT_SEARCH_STEPS + furtherSteps);
+        return new Budget(workspace, isRefused ? getDetailSteps() : SHORT_SEARCH_STEPS + furtherSteps);
+    }
+
+    private long getDetailSteps() {
+        return workspace.skipsDetails() ? 0 : DETAIL_SEARCH_STEPS;
     }
 
     private Bounds getBounds(Facts facts) {

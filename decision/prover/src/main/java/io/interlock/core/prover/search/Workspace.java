@@ -42,6 +42,7 @@ public final class Workspace {
     private int unchargedVisitCount;
     private boolean stopsAfterRules;
     private boolean needsSupport;
+    private boolean skipsDetails;
 
     /** The generation of {@link #pool} in the latest check that searched the contracted graph. */
     private long contractedCheck = -1;
@@ -114,8 +115,8 @@ public final class Workspace {
     /** Decides {@code formula} within {@code budget}. Every search of a check goes through this method. */
     Solution solveFormula(Formula formula, Bounds bounds, Budget budget) {
         try {
-            return isInterrupted()
-                    ? new Solution.Undecided(true)
+            return isInterrupted() || budget.getStepLimit() == 0
+                    ? new Solution.Undecided(isInterrupted())
                     : bounds.runSearch(budget, (scope, part) -> new CaseSearch(formula, scope, part).findSolution());
         } catch (Budget.ExhaustedException e) {
             return new Solution.Undecided(isInterrupted());
@@ -143,6 +144,20 @@ public final class Workspace {
         } finally {
             stopsAfterRules = wasStopping;
         }
+    }
+
+    /** Runs {@code check}, whose searches end once a locked rule is violated. A refusal then lacks its further reasons and details. */
+    public <T extends @Nullable Object> T runWithoutDetails(Supplier<T> check) {
+        skipsDetails = true;
+        try {
+            return check.get();
+        } finally {
+            skipsDetails = false;
+        }
+    }
+
+    boolean skipsDetails() {
+        return skipsDetails;
     }
 
     void reportPassedRules() {
