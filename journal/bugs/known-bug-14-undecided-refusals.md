@@ -65,7 +65,7 @@ The worst of `french-like` fell from 830,175 to 806,182. The six other traces, a
 
 ## Still open
 
-- **Undecided refusals remain in one benchmark,** with 1,000 permits on 420 stations while the breakers of a blackout may reclose ([cause](../cluster-checks.md#roofline-and-what-stands-in-the-way)). It has no test: that
+- **Undecided refusals remain in one benchmark,** with 1,000 permits on 420 stations while the breakers of a blackout may reclose ([figures and causes](../silent-areas.md#result)). It has no test: that
   benchmark needs about 30 s, and no generated trace has such a request. The request of the earlier test is decided now, and is in the work gate as `tenfold-distant-conflict`.
 - **At a work limit, the verdict can still depend on earlier requests** (known bug 30). A cached proof costs one check, so it decides a claim whose search would reach the limit.
   Whether that search would is known only after running it. So equal verdicts need either no cache, or a prover that decides every claim within the limit.
