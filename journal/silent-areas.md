@@ -67,7 +67,7 @@ It already takes the proofs of a command's own rules from the log. In the reclos
 
 | Attempt | Result |
 | --- | --- |
-| A direct search for a loop that replaces a bypass, with a kernel step that refutes one (6961e295) | It ended the enumeration of all bays between two busbars, and cut one real request from 187,000 steps to 105,000. But the storm kept its undecided refusals, and so did the mixed burst. It needed 57 trusted lines |
+| A direct search for a loop that replaces a bypass, with a kernel step that refutes one (b117db3d) | It ended the enumeration of all bays between two busbars, and cut one real request from 187,000 steps to 105,000. But the storm kept its undecided refusals, and so did the mixed burst. It needed 57 trusted lines |
 | Counting four evaluations of a formula's node as one step, which is closer to their time (in the same commit) | It decided no further request |
 | Ending the renewal of a support at a list that no support can express | 1% of the mean |
 | 512 steps on the exact contraction before the areas | The mean of blackouts rose by 10%, because each long cut started again. It now gets 32 |
