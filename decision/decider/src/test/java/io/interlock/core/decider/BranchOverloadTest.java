@@ -27,6 +27,7 @@ import io.interlock.core.loading.DenseLoadFlow;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.testing.KnownBugs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -423,6 +424,19 @@ class BranchOverloadTest {
 
         assertAccepted(decision);
         assertThat(decision.notes()).isEmpty();
+    }
+
+    /** If A2 and A3 have opened unreported, E and F together take L1 to 180%. */
+    @Test
+    void combinesUnknownSwitchesWithPermits() {
+        movePoint("D", PointValue.OPEN);
+        interlock.advanceTime(3_000, "A");
+        reportFlows("A");
+        assertAccepted(interlock.requestPermit("bob", "E", CLOSE));
+
+        Decision decision = interlock.requestPermit("alice", "F", CLOSE);
+
+        KnownBugs.expectFailure("missed-overloads", () -> assertRefused(decision, BRANCH_OVERLOAD));
     }
 
     @Test

@@ -1,0 +1,18 @@
+# BRANCH_OVERLOAD permits some commands that overload a line
+
+- **Found by:** a fuzzer outside the repository. It requests random commands on meshed grids of 3 to 6 stations, executes the permits in a random order,
+  and solves each state with the generator's load flow. It counts a movement that takes a line from within its rating to over 110%, unless a note said that loading was not checked.
+- **Symptom:** on 24b012eb, with 250 seeds that no fix had seen:
+
+  | Case | Movements | Misses | Highest loading |
+  | --- | --- | --- | --- |
+  | Up to 3 permits, beside 9 unrelated ones | 10,880 | 0 | |
+  | Stations with different lags, and switches in travel | 10,853 | 0 | |
+  | A silent station whose switches move, one permit at a time | 9,896 | 0 | |
+  | The same with up to 3 permits | 9,397 | 7 | 200% |
+  | Up to 7 permits | 10,275 | 4 | 142% |
+  | Different lags, and 100 ms between steps | 10,823 | 2 | 114% |
+
+- **Cause:** `OverloadCheck` solves the case in which unknown switches are open only without permits, and `PermitSubsets` solves a bounded number of combinations.
+  The first is confirmed by a test. One miss beside a silent station, from 67% to 167%, needed no second movement and is not explained.
+- **Open:** `BranchOverloadTest.combinesUnknownSwitchesWithPermits` is the expected failure.
