@@ -541,3 +541,15 @@ The work on DNP3 had weakened four checks, as [a second reader found](checks-of-
 | `ANSWER_TIME` | The wait in the DNP3 master | Restored: it counts from the operator's command. The delivery deadline still counts from the transmission, as the promise does. |
 | `LOGGED_TIMELY_EXECUTION` | A movement after any `NO_SELECT` of such a station, also the proxy's own (`INCONCLUSIVE`) | That response is gone. A movement after a negative response passes only if the simulator recorded that the RTU itself rejected the operate, between the movement's start and that response. The proxy must relay that rejection. `ANSWER_TIME` times it. |
 | `OPENING_EXCEPTION` | A suspicion that outlasted a late arrival, with either outcome allowed | The original demanded that any arrival end the suspicion, which is [a bug](bugs/proxy-22-local-operation-lifts-lock.md). Once the service has provably read the original position after the window, the suspicion must now last, and an accepted command is a violation. Otherwise it must end, as before. |
+
+### `RECOVERY` after an overflow
+
+Three runs had a recovery of 5.2 to 5.6 s after a pause of both gateways or a silence, which nobody had traced. In the latest, one station was late. It has a cache of 5 s, kept its connection, and was polled 10 ms after the pause.
+Its refusals name an overflow: the simulated RTU queues 100 frames, which the pause of 5 s had exceeded. An overflow starts the same quarantine as a new connection, so no correct gateway can meet 5 s there.
+The check allowed the quarantine only from a new connection, because the record had no overflows. The simulator now records each signal, and the same 7 s count from that, for the same RTUs, if it comes within the ordinary 5 s.
+
+### `OVERRIDABLE_RULES` beside a pending command
+
+One run reported a `NETWORK_SPLIT` without an override, in 3,989 cases. The opening did split the grid. The only other path led through a breaker that had been closed by command 10 s earlier, and had tripped 4 s later.
+Its RTU sends no termination, so the close could still act, and a refusal 0.7 s before the opening shows it as `COMMAND_PENDING`. An opening rule counts only if it is violated for every value of the unknown readings, so the permit was right.
+The check took that breaker for known. It now treats a switch as unknown only if its RTU has no termination, it has tripped back since a dispatch, and that dispatch's operating window is still open.

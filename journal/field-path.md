@@ -236,6 +236,43 @@ A 4.0.0 gateway's 100 buffered SCADA events were delivered in order after its up
 
 Notes in [bugs](bugs) from before the switch start with the present status and tests.
 
+### All stations dialed
+
+These ran on an otherwise idle virtual machine with 32 AMD EPYC cores, three times each. *Host wait* is for how long its cores waited for the host, summed over a round. Times are in ms.
+
+    scripts/hard-traffic standard faults --seed 5151 --iec104-stations all    # or --dnp3-stations all
+
+That is the brief's load in a restoration, with a paused, a slow and a killed leader, at 02f9120b. No run had an accident or a mismatch.
+
+| Host wait, s | IEC 104: p50, p99, maximum | In the pause, slowdown, kill | DNP3: p50, p99, maximum | In the pause, slowdown, kill |
+| --- | --- | --- | --- | --- |
+| 32 | 5.4, 22, **55** | 40, 55, 20 | 5.7, 22, **80** | 39, 55, 35 |
+| 694 | 13, 58, 117 | 104, 117, 106 | 8.0, 43, 123 | 48, 43, 74 |
+| 2,867 | 133, 1,119, 10,002; 2 failed | 893, 10,002, 2,327 | 56, 770, 1,435 | 224, 1,435, 1,435 |
+
+The maxima of 160 are gone, but **the target of 50 is still missed** in the one quiet round. Both 55s are the start of the slowdown, spent in routing and in the client.
+The 80 was 74 in the leader's queue outside any fault, which fits an opening that waits for a starting connection; no trace confirms that. Other peaks of 25 to 46 fit the [wait for a link test](#openings-at-a-silent-station).
+
+    ./interlock bench --https --stations 4200 --iec104-stations all --update-rate 1500000 --command-rate 600 --ramp-up 5 --warm-up 15 --duration 15
+
+| Commit | Host wait, s | Stations not fresh, mean | Cores of the two gateways | p50, p99, maximum | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 42c6377d | 100 | 4,147 | 4.3, 4.3 | 10,002 throughout | 6,247 of 11,786 |
+| | 1,961 | 4,200 | 2.3, 2.2 | 10,002 | 8,261 of 10,315 |
+| | 1,898 | No report in 170 s | | | |
+| 495780aa | 1 | 0 | 3.6, 5.2 | 5.8, 25, 53 | 0 of 16,846 |
+| | 8 | 0 | 4.2, 5.0 | 7.5, 38, 83 | 0 of 16,844 |
+| | 858 | No report in 130 s | | | |
+
+The two commits ran on different hosts, not in alternation. The first had at most four event loops, and 4.3 cores show them saturated. There is now one for each 400 dialed stations, and the busier gateway uses 1.2 cores for each 1,000.
+The same commit decodes a time tag only for a new position. That was 18% of an event loop's samples in one profile of 210 stations on three cores; its own gain was not timed.
+
+**On the starved host the new build collapsed too.** The gateway reached its limit of a million uncommitted records, and closed its connections. Two effects feed such a collapse, by reading:
+
+- The uploader resent everything once its oldest upload was 1 s old, although the leader was committing. It now resends only after 1 s without any commit. With a leader that needs 200 ms for each upload,
+  about 300 of 400 events had arrived 4 s after the last one, and now all have (`slowLeaderGetsNoGrowingBacklogOfResends`). The large run was not repeated with that.
+- After each overflow, the first event of every switch is a record, even if it repeats the position. The benchmark refreshes every switch, so that is 380,000 records. Omitting them was tried and reverted: such an event can be a change whose counterpart was lost.
+
 ## Assumptions about IEC 104 that were wrong
 
 | Finding | Fix | Limit of the test |
@@ -252,7 +289,7 @@ Notes in [bugs](bugs) from before the switch start with the present status and t
 ## Size
 
 The gateway was meant to end up below the 12,227 lines of 4.0.0, and has not: without DNP3 it had 14,631 after the extraction of the code that both protocols share, and before the saved reports.
-A search for unreferenced methods and for repeated runs of six lines found about 20 lines to delete. The event exchange that the design removed was smaller than the owner path (2,989 lines), which replaces
+Two searches for unreferenced members and for repeated runs of six lines found about 20 lines to delete, and then none: of 50 similar pairs, 47 share only their shape, and the other three are a test and two short stretches of the two protocols' wiring. The event exchange that the design removed was smaller than the owner path (2,989 lines), which replaces
 code in the replicas too. Most of that can go only in the next release.
 
 ## Next steps
@@ -260,5 +297,5 @@ code in the replicas too. Most of that can go only in the next release.
 1. Let a replaced owner read the confirmation of a running command before it closes: after a pause, that command can stay `IN_DOUBT`.
 2. Save the events of a listening standby; see [the lost trips](bugs/trips-lost-during-faults.md).
 3. Send a new leader the connection states in parts. With thousands of IEC 104 stations, one message occupies its state thread. A gateway must count as present only after its last part, or the other takes its stations.
-4. Decode an event's time tag only if its position is new. That is 12% of a gateway's samples at 500,000 updates a second; the rest of the profile is flat.
+4. Send an earlier watermark while uploads lag by more than a poll interval. Only the latest is kept, and it waits for its records, so all stations turn stale.
 5. One release after 5.0.0, delete the replicas' `EventLogStore`, `StreamSelector`, `OldGateways`, the unconfirmed events of `StationDiagnoses`, `StreamMerger`, `MovementSequence` and `TakeoverEvidence`.

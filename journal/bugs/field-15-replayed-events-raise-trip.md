@@ -16,3 +16,13 @@ reclose that no poll sees.
 
 **Tests.** `Iec104BacklogTest.endsABacklogOnlyOnceTheStationIsIdle` and `StreamMergerTest.recordsOnlyThePartOfABacklogThatTheLogLacks`. The
 script and its control hold: 0 of 5.
+
+## Why it stays open
+
+The successor gets an untagged opening and close after its takeover, and every poll shows the breaker closed. A real trip with a fast reclose gives the same frames, so the record is `POSSIBLE`, and counts as a trip.
+
+| Option, none built | Objection |
+| --- | --- |
+| Match the backlog with the movements that were logged while that gateway was away, as 4.0.0 did | At an RTU that repeats nothing, an earlier command hides a real trip. |
+| Count only the events that were queued before the connection started | Replies overtake events, so nothing marks that boundary. |
+| Report a restarted gateway as linked only once its listening connection has drained | It would protect a rolling restart that waits for the links. But a standby does not poll, so at a station that is never quiet it cannot tell. |

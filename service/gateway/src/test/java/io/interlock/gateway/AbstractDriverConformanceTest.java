@@ -146,6 +146,22 @@ abstract class AbstractDriverConformanceTest extends AbstractDialedStationTest {
         assertPosition(PointValue.OPEN);
     }
 
+    /** The uploads in flight take longer than the timeout of a resend. */
+    @Test
+    void slowLeaderGetsNoGrowingBacklogOfResends() {
+        linkStation(Map.of());
+        leader.uploadCostMs = 200;
+
+        for (int step = 0; step < 400; step++) {
+            setPosition(step % 2 == 0, true);
+            addEvent(step % 2 == 0);
+            runForMs(50);
+        }
+        runForMs(4_000);
+
+        assertThat(leader.listEventPositions()).hasSize(400);
+    }
+
     @Test
     void neverAcknowledgesAnEventFromMemory() {
         linkStation(Map.of());

@@ -57,6 +57,12 @@ final class FakeLeader implements ConnectionHandler {
     long term;
     long incarnation = 1;
     boolean isCommitting = true;
+
+    /** For how long each upload occupies the leader. */
+    long uploadCostMs;
+
+    private long uploadEndNs = Long.MIN_VALUE;
+
     int connectionCount;
     private final Map<String, Boolean> linkStates = new ConcurrentHashMap<>();
     private final Queue<GatewayToReplica> messages = new ConcurrentLinkedQueue<>();
@@ -217,9 +223,22 @@ final class FakeLeader implements ConnectionHandler {
                     .forEach(state -> grantStations(state.stations()));
         } else if (message instanceof GatewayToReplica.StreamUpload upload
                 && isCommitting
-                && upload.batch().firstIndex() <= records.size()) {
+                && (uploadCostMs > 0 || upload.batch().firstIndex() <= records.size())) {
+            commitUpload(upload);
+        }
+    }
+
+    private void commitUpload(GatewayToReplica.StreamUpload upload) {
+        Runnable commit = () -> {
             applyStreams(upload.batch());
             sendMessage(new ReplicaToGateway.StreamCommitted(upload.uploadId(), List.of(), List.of()));
+        };
+        if (uploadCostMs == 0) {
+            commit.run();
+        } else {
+            long nowNs = loop.getMonotonicTimeNs();
+            uploadEndNs = Math.max(uploadEndNs, nowNs) + MILLISECONDS.toNanos(uploadCostMs);
+            loop.schedule(uploadEndNs - nowNs, commit);
         }
     }
 

@@ -34,7 +34,7 @@ final class StreamUploader {
 
     private static final long LEASE_RENEWAL_INTERVAL_NS = MILLISECONDS.toNanos(400);
 
-    /** A leader that is about to change its catalog ignores uploads. */
+    /** A leader that is about to change its catalog ignores uploads. One that commits any is only slow, and resends would slow it further. */
     private static final long RESEND_TIMEOUT_NS = SECONDS.toNanos(1);
 
     private final LeaderChannel leader;
@@ -51,6 +51,7 @@ final class StreamUploader {
 
     private long nextIndex;
     private long lastSendNs;
+    private long lastCommitNs;
     private volatile long leaseEndNs;
 
     private record Upload(StreamBatch batch, long sendTimeNs, boolean isRecovered) {}
@@ -71,6 +72,7 @@ final class StreamUploader {
         this.recoveryListener = recoveryListener;
         leaseEndNs = leader.getLoop().getMonotonicTimeNs();
         lastSendNs = leaseEndNs - LEASE_RENEWAL_INTERVAL_NS;
+        lastCommitNs = leaseEndNs;
     }
 
     /** Returns true if no grant that this gateway has not received can be older than {@link #LEASE_NS}. Thread-safe. */
@@ -94,6 +96,7 @@ final class StreamUploader {
         }
         uploadsById.headMap(uploadId, true).clear();
         leaseEndNs = upload.sendTimeNs() + LEASE_NS;
+        lastCommitNs = leader.getLoop().getMonotonicTimeNs();
         if (!upload.isRecovered()) {
             writer.markCommitted(upload.batch().computeEndIndex());
         } else if (upload.batch().equals(recoveredBatches.peekFirst())) {
@@ -112,7 +115,9 @@ final class StreamUploader {
         }
         long nowNs = leader.getLoop().getMonotonicTimeNs();
         Map.Entry<Long, Upload> oldest = uploadsById.ceilingEntry(firstCurrentUploadId);
-        if (oldest != null && nowNs - oldest.getValue().sendTimeNs() > RESEND_TIMEOUT_NS) {
+        if (oldest != null
+                && nowNs - oldest.getValue().sendTimeNs() > RESEND_TIMEOUT_NS
+                && nowNs - lastCommitNs > RESEND_TIMEOUT_NS) {
             rewind();
         }
         while (getCurrentUploads().size() < MAX_UPLOADS_IN_FLIGHT && isUploadDue(nowNs)) {

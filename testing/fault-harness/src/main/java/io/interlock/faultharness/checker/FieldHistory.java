@@ -56,6 +56,7 @@ final class FieldHistory {
     private final Map<String, NavigableSet<Long>> rejectionTimesByDevice = new HashMap<>();
     private final Map<String, NavigableSet<Long>> overflowTimesByStation = new HashMap<>();
     private final Set<String> dialedStations;
+    private final Set<String> unterminatedStations = new HashSet<>();
     private final Set<String> hiddenTravelStations;
     private final Set<String> cachingStations = new HashSet<>();
     private final Set<String> cachedReplyStations;
@@ -78,6 +79,8 @@ final class FieldHistory {
         this.grid = grid;
         this.proofs = proofs;
         dialedStations = readStations(directory, Set.of());
+        unterminatedStations.addAll(readStations(directory, Set.of("NO_COMMAND_TERMINATION")));
+        unterminatedStations.addAll(readStations(directory, station -> station.hasNonNull("dnp3")));
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
         cachingStations.addAll(readStations(directory, Set.of("STATION_WIDE_CACHE")));
         cachingStations.addAll(readStations(directory, Set.of("LAGGING_IMAGE")));
@@ -103,6 +106,17 @@ final class FieldHistory {
 
     /** Returns the IEC 104 and DNP3 stations that have all of {@code behaviors}. */
     private static Set<String> readStations(Path directory, Set<String> behaviors) {
+        return readStations(
+                directory,
+                station -> station.path(station.hasNonNull("dnp3") ? "dnp3" : "iec104")
+                        .path("behaviors")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList()
+                        .containsAll(behaviors));
+    }
+
+    private static Set<String> readStations(Path directory, Predicate<JsonNode> filter) {
         Path simulatorFile = directory.resolve("simulator.json");
         if (!Files.exists(simulatorFile)) {
             return Set.of();
@@ -111,12 +125,7 @@ final class FieldHistory {
                 .path("stations")
                 .valueStream()
                 .filter(station -> station.hasNonNull("iec104") || station.hasNonNull("dnp3"))
-                .filter(station -> station.path(station.hasNonNull("dnp3") ? "dnp3" : "iec104")
-                        .path("behaviors")
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .toList()
-                        .containsAll(behaviors))
+                .filter(filter)
                 .map(station -> station.path("id").asText())
                 .collect(Collectors.toSet());
     }
@@ -376,6 +385,11 @@ final class FieldHistory {
     Optional<Long> findLastProcessedPollTimeNs(String station, long timeNs) {
         NavigableMap<Long, Long> replyTimesNs = getReplyTimesNs(station);
         return Optional.ofNullable(replyTimesNs.lowerKey(timeNs)).map(replyTimesNs::lowerKey);
+    }
+
+    /** Returns whether {@code station} never reports the end of a command. */
+    boolean omitsTermination(String station) {
+        return unterminatedStations.contains(station);
     }
 
     boolean isDialed(String station) {

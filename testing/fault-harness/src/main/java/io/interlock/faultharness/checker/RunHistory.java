@@ -81,7 +81,7 @@ record RunHistory(
         return createKnownWorld(timed, point -> reservations.mayHavePermit(point, timed));
     }
 
-    private World createKnownWorld(TimedDecision timed, Predicate<Grid.Point> isExcluded) {
+    World createKnownWorld(TimedDecision timed, Predicate<Grid.Point> isExcluded) {
         Predicate<String> isFresh = service.findFreshStations(timed);
         return tags.createWorld(
                 point -> isFresh.test(point.station()) && !isExcluded.test(point)

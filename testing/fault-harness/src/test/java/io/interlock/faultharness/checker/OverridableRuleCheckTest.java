@@ -1,5 +1,7 @@
 package io.interlock.faultharness.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +35,31 @@ class OverridableRuleCheckTest {
         run.sampleLinksAround(5, lateStation);
         run.decideOpen(5, outcome, device, "p1");
         run.assertViolation(directory, expected);
+    }
+
+    /** A.Q2 would be the parallel path. It was commanded to close at second 5, and has opened by itself. */
+    @ParameterizedTest
+    @CsvSource({
+        "NO_COMMAND_TERMINATION, true, 15,",
+        "NO_COMMAND_TERMINATION, true, 55, OVERRIDABLE_RULES",
+        "NO_COMMAND_TERMINATION, false, 15, OVERRIDABLE_RULES",
+        "TYPE_21, true, 15, OVERRIDABLE_RULES"
+    })
+    void countsASwitchAsUnknownOnlyWhileItsCommandIsPendingAfterATrip(
+            String behavior, boolean hasTripped, double time, Promise expected) throws IOException {
+        run.setBehavior("A", behavior);
+        run.closeAtStart("A.QC");
+        run.reportLeadership(1, 0, 60);
+        run.decideClose(5, "DISPATCHED", "A.Q2", "p1");
+        if (hasTripped) {
+            run.finishClosing(6, "iec104-1", "A.Q2");
+            run.reportPosition(8, "A.Q2", "OPEN");
+        }
+        run.sampleLinksAround(time, "B");
+        run.decideOpen(time, "PERMITTED", "A.QC", "p2");
+
+        assertThat(run.checkRecord(directory).getViolatedPromises().contains(Promise.OVERRIDABLE_RULES))
+                .isEqualTo(expected != null);
     }
 
     @ParameterizedTest
