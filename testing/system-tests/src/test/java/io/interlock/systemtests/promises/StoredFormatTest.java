@@ -54,7 +54,8 @@ class StoredFormatTest {
         "release-2.0.0, b7ad3bf70db7cd10c3a8977fc3ac528532f28cc11d184b5676bb905e84ada046",
         "release-3.0.0, f9d9b4fa8eb420f61746fec9d58161b061cce31b296f1dfd59166f05e273fc94",
         "release-3.1.0, 6494dc542e09b2d1581aed29e4b895c24ae6577d3ad926c958fea3b58db1ca91",
-        "release-4.0.0, 77ee210a145fda10fc1276dc89d98e54f2ba33e9c607f8f037c1fda28dccd15b"
+        "release-4.0.0, 77ee210a145fda10fc1276dc89d98e54f2ba33e9c607f8f037c1fda28dccd15b",
+        "release-5.0.0, 369ee582d0992cda82dffef0dd61789cc718f720f8289fbb212d24ad28e894ba"
     })
     void derivesTheSameHashChain(String fixtureName, String expectedHash) {
         assertThat(Cli.runSuccessfully("audit", "verify", "--data", FIXTURE.resolveSibling(fixtureName)))
@@ -62,7 +63,8 @@ class StoredFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "release-2.0.0", "release-3.0.0", "release-3.1.0", "release-4.0.0"})
+    @ValueSource(
+            strings = {"format-1", "release-2.0.0", "release-3.0.0", "release-3.1.0", "release-4.0.0", "release-5.0.0"})
     void restoresBackupOnRunningField(String fixtureName, @TempDir Path directory) {
         try (TestCluster cluster = TestCluster.start(
                 directory, ModelFiles.read(FIXTURE.resolve("model.json")), options -> options.withManualField(true))) {
