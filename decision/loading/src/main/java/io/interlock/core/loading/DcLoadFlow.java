@@ -101,6 +101,16 @@ public final class DcLoadFlow {
         return assumePartitions(listPartitions(positions));
     }
 
+    /** Returns the flows after {@code scenario} as present ones. A further scenario must repeat its positions. */
+    DcLoadFlow executeScenario(Scenario scenario) {
+        FlowChange change = solveScenario(scenario).change;
+        return new DcLoadFlow(
+                state,
+                readings,
+                new TopologySnapshot(snapshot.version(), change.topology),
+                change::getChangedMeasurementMw);
+    }
+
     DcLoadFlow assumePartitions(List<YardBuses> partitions) {
         return new DcLoadFlow(
                 state,

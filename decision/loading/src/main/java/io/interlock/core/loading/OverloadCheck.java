@@ -31,6 +31,9 @@ public final class OverloadCheck {
     private final NetworkState state;
     private final FlowNetwork network;
     private final int yard;
+    /** That of the measurements themselves, without corrections. */
+    private final DataQuality measuredQuality;
+
     private DcLoadFlow flow;
 
     /**
@@ -51,6 +54,7 @@ public final class OverloadCheck {
         this.command = command;
         this.options = options;
         findings = new OverloadFindings(options.isLenient());
+        measuredQuality = new DataQuality(flow);
         state = flow.state;
         network = flow.network;
         yard = network.getSwitchYard(command.device());
@@ -91,7 +95,7 @@ public final class OverloadCheck {
         DcLoadFlow corrected = LaggingMeasurements.correctFlows(flow, surroundings, options.hasJustMoved());
 
         if (command.isClose()) {
-            addHiddenPickUps(before, after, new DataQuality(flow));
+            addHiddenPickUps(flow, before, after, IntList.of());
         }
         if (corrected != flow) {
             addUncorrectedCase(alone, surroundings);
@@ -149,6 +153,16 @@ public final class OverloadCheck {
                         nearCount,
                         (subset, result) -> addPermitCase(subset, result, ownEdges, quality))
                 .solveSubsets(alone);
+        if (command.isClose()
+                && surroundings
+                        .intStream()
+                        .anyMatch(nearYard -> flow.present.topology.getBuses(nearYard).isUncertain)) {
+            Scenario permits = PermitSubsets.addPermits(state, new Scenario(), devices);
+            DcLoadFlow permitted = flow.executeScenario(permits);
+            for (YardBuses after : permitted.listPartitions(permits.addCommand(command))) {
+                addHiddenPickUps(permitted, permitted.present.topology.getBuses(yard), after, devices);
+            }
+        }
     }
 
     private IntList listPermitDevices(IntStream candidates) {
@@ -204,14 +218,15 @@ public final class OverloadCheck {
     }
 
     /** A side that only unknown switches supply, and on which no power is measured, may be dead. The other side then picks up its loads. */
-    private void addHiddenPickUps(YardBuses before, YardBuses after, DataQuality quality) {
+    private void addHiddenPickUps(DcLoadFlow base, YardBuses before, YardBuses after, IntList permitDevices) {
         List<IntList> sides = before.listParts(network, after);
-        BusSupply certainSupply = new BusSupply(flow.present.topology, /* takesUnknownAsOpen= */ true);
+        BusSupply certainSupply = new BusSupply(base.present.topology, /* takesUnknownAsOpen= */ true);
         for (int index = 0; index < sides.size(); index++) {
             IntList side = sides.get(index);
             if (side.intStream()
-                            .anyMatch(terminal -> quality.carriesPower(terminal) || certainSupply.isSupplied(terminal))
-                    || !flow.present.supply.isSupplied(side.getInt(0))) {
+                            .anyMatch(terminal ->
+                                    measuredQuality.carriesPower(terminal) || certainSupply.isSupplied(terminal))
+                    || !base.present.supply.isSupplied(side.getInt(0))) {
                 continue;
             }
             IntList otherSide = sides.get(1 - index);
@@ -219,10 +234,10 @@ public final class OverloadCheck {
             var unused = certainSupply.listIsland(
                     otherSide.getInt(0), otherIsland, terminal -> !certainSupply.isSupplied(terminal));
             BitSet region = new BitSet();
-            IntList terminals = flow.present.supply.listIsland(
+            IntList terminals = base.present.supply.listIsland(
                     side.getInt(0),
                     region,
-                    terminal -> !quality.carriesPower(terminal)
+                    terminal -> !measuredQuality.carriesPower(terminal)
                             && !certainSupply.isSupplied(terminal)
                             && !otherIsland.get(terminal)
                             && !otherSide.contains(terminal));
@@ -230,14 +245,14 @@ public final class OverloadCheck {
                     .intStream()
                     .map(terminal -> network.yards[terminal])
                     .distinct()
-                    .mapToObj(flow.present.topology::getBuses)
+                    .mapToObj(base.present.topology::getBuses)
                     .filter(partition -> partition.isUncertain)
                     .map(partition -> partition.separateTerminals(
                             member -> region.get(network.firstTerminals[partition.yard] + member)))
-                    .filter(cut -> cut.busCount > flow.present.topology.getBuses(cut.yard).busCount)
+                    .filter(cut -> cut.busCount > base.present.topology.getBuses(cut.yard).busCount)
                     .toList();
             if (!cuts.isEmpty()) {
-                DcLoadFlow assumed = flow.assumePartitions(cuts);
+                DcLoadFlow assumed = base.assumePartitions(cuts);
                 int first = network.firstTerminals[yard];
                 FlowCase pickUp = assumed.solvePartition(assumed.present
                         .topology
@@ -247,8 +262,8 @@ public final class OverloadCheck {
                         new CommandFlows(pickUp, null, yard),
                         new DataQuality(assumed),
                         true,
-                        IntList.of(),
-                        quality.findUnknownSwitch(cuts.getFirst().yard));
+                        permitDevices,
+                        new DataQuality(base).findUnknownSwitch(cuts.getFirst().yard));
             }
         }
     }

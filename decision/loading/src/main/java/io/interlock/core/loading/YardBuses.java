@@ -2,6 +2,7 @@ package io.interlock.core.loading;
 
 import static io.interlock.core.model.IdIndex.ABSENT;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Status;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -53,7 +54,7 @@ final class YardBuses {
 
     /**
      * Returns {@link Status#ACTIVE}, {@link Status#UNKNOWN} or 0. An unknown switch that is under one command counts as unmoved,
-     * because a check also tries it with the command executed.
+     * because a check also tries it with the command executed. After a silent opening, the measurements would not show what it has cut off.
      */
     static int getPosition(NetworkState state, int device) {
         int status = state.getStatus(device);
@@ -61,7 +62,10 @@ final class YardBuses {
             return status & Status.ACTIVE;
         }
         return switch (status & Status.PERMITS) {
-            case Status.OPEN_PERMIT -> Status.ACTIVE;
+            case Status.OPEN_PERMIT ->
+                Status.isSilent(status) && state.getReading(device) != Reading.UNCONFIRMED
+                        ? Status.UNKNOWN
+                        : Status.ACTIVE;
             case Status.CLOSE_PERMIT -> 0;
             default -> Status.UNKNOWN;
         };
