@@ -172,6 +172,23 @@ class OwnerMovementSimulationTest extends AbstractOwnerTest {
         assertThat(cluster.log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
     }
 
+    /** The outstation does not repeat the event, and the default quarantine of 27 s outlasts the operating window of 22 s. */
+    @Test
+    void attributesACloseThatOnlyAPollAfterTheQuarantineShows() {
+        startCluster(1, Map.of("eventQueue", "shared", "maxCacheAgeMs", 10_000));
+        waitUntil(this::isFresh);
+        String owner = getOwner();
+        submitCommand("A.SPARE", Action.CLOSE, true);
+        waitUntil(() -> cluster.fieldEvents.stream().anyMatch(FieldEvent.CommandStarted.class::isInstance));
+
+        cluster.getGatewayProcess(owner).powerOff();
+        cluster.runForMs(35_000);
+
+        assertThat(describeMovements("A.SPARE")).singleElement().asString().matches("CLOSE .* INFERRED");
+        KnownBugs.expectFailure(
+                "new-6", () -> assertThat(describeMovements("A.SPARE")).containsExactly("CLOSE PERMIT INFERRED"));
+    }
+
     /** The close follows a trip, so only its confirmation could tell it from an auto-reclose. */
     @Test
     void attributesNoCloseAfterATripWithoutItsConfirmation() {
