@@ -84,6 +84,30 @@ The model that coordinated the work read the following, and ran nothing for them
 | The kernel's part, before it was committed | 69462144, 56a8eab9 | None |
 | Let a worker start its next check itself, and save one hand-off to the state thread | 9d764fab | None |
 
+### Read with the work on loading
+
+The model that ran the last independent check read these. It ran something only where the table says so.
+
+| Area | Commits | Finding |
+| --- | --- | --- |
+| The kernel's last changes, and the revert of the shared budget | 1ba133d8, 2fb85724, 4e825f6f, 2b4b0e74, 9aafcc69, 7626ee7a, d6200cb5 | None. Random openings agreed with a follower; see [verified-extra-preemption](bugs/verified-extra-preemption.md) |
+| Shedding and scheduling of long checks | ceea3e02, 76bb4217, e41f1b6c, f9c94ac5, bc3961dc, 132e6c04, cc3732d3 | An ordinary check could evict an urgent one. Fixed in 76bb4217 |
+| The DNP3 probe and point lists | As of 4df17610 | No unsafe setting in 25 simulated cases. A shared buffer could pass for `perConnection`; 02f9120b guards that, without a test |
+| Movements, late events and uploads | 613614c1, 02f9120b, 96c445a0 | None |
+| Power measurements | 0e9a0108, 401631ba; the gateway's part of 956181f8 | A cached reply counted as fresh during an event backlog. Fixed in 956181f8. A cache without events is now a stated assumption |
+| `BRANCH_OVERLOAD` | 9ca06bc4, db80d50c; `OverloadCheck` of 24b012eb | A fuzzer found five kinds of missed overloads, and 24b012eb fixed four. [Others remain](bugs/missed-overloads.md). Its cost had no bound, and a cluster on 12 cores did not start; db80d50c bounds it |
+| A refactoring of `Action` | c5f11f29 | None |
+
+| Check or test | Strictness |
+| --- | --- |
+| Four restored fault checks (42c6377d) | Two rested on assumptions. 02f9120b removed the one about `NO_SELECT` |
+| `RECOVERY` (495780aa) | Weaker only after a recorded overflow of an RTU with a cache |
+| `OVERRIDABLE_RULES` (96c445a0) | Weaker only for a switch that tripped within the operating window of a command without a termination |
+| `ImportedModelsTest` (ed378d03) | It no longer checks `BRANCH_OVERLOAD` |
+| `OpeningRefusalCheck` (46f0424e) | Weaker: it accepts any certain `BRANCH_OVERLOAD`. The reader wrote this, and nobody else has read it |
+
+Not read: supply plans within capacity and ratings; the import of ratings and powers; the console's loading views; the rest of 24b012eb, which was only fuzzed; 0d9d3953.
+
 ## Run
 
 | Check | Commit | Result |

@@ -40,6 +40,9 @@ The last six run on twelve added islands of three parallel lines, spread over th
 After each run, one value of the real record is corrupted for each row, such as a version, an outcome or a lost event. A row that does not report it fails the run.
 That found one row without a case: `WITHDRAWALS` demanded an open breaker from 2 s before the withdrawal, which preceded the trip.
 
+Four bugs were also planted in one build: the loading check ignored permits, made no correction for lag, an override covered every branch, and power values were dropped.
+`TRUE_POWER` then failed 49 times, `JOINT_OVERLOADS` 49, `OVERLOADS` 3 and `OVERRIDE_BRANCHES` once. Without them, none failed.
+
 The fault check also excuses late answers during most faults, undecided refusals, lost trips around a gap, and an `ADDRESS_UNVERIFIED` that follows a trip. Those were counted from its record.
 
 ## On separate machines
