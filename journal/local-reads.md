@@ -59,10 +59,20 @@ and 6 to 10 for a station view or search. Their p99 was 40 to 1,200 ms, probably
 A plan's alternatives and its minimization reach the same readings many times, so a study now keeps each verdict under a hash of the changed readings. On two cores of a busy machine, a line's plan fell from 37 (p90 100) to 20 and 22 ms
 (41 and 46). A supply plan repeats almost no check, and gained nothing.
 
+## Fewer passes over the grid
+
+A line's plan labeled or marked the whole grid five times, in a quarter of its profile, and searched twice for the supply after each opening. Its side effects now search from the opened switches, and the second search
+runs only if the first ends at no source. We measured both together, by `ReadTimings 4200` in two runs on a busy machine, as median; 90th percentile in ms:
+
+| Version | Plan of one line | Preview |
+| --- | --- | --- |
+| 4df17610 | 24 and 26; 59 and 68 | 0.3; 4.4 and 4.9 |
+| With these changes, and the [risks](planning-limits.md#risks) | 18 and 16; 55 and 49 | 0.5; 5.5 and 5.2 |
+| The same with ratings, whose flows are estimated | 50 and 47; 82 and 78 | 0.7 and 1.0; 25 and 34 |
+
 ## What stands in the way
 
-- **A line's plan just misses 20 ms.** Its profile is flat: a third checks its steps and their alternatives, a quarter labels and marks the grid four times, and a sixth searches for the supply after each opening.
-- **A whole-grid supply plan misses 1 s.** `SupplyPlanTimings 4200 1` took 3.1 to 4.1 s once warm, on the busy machine, for 16,554 steps. The checks of those steps take 40%, at about 0.1 ms each, and
-  the route searches 20%. Only planning the separate dead areas in parallel could reach the target.
+- **A line's plan meets 20 ms only in the median, and not with ratings.** Checks of its steps and their alternatives take 40%. Predicting the later restoration takes 30%, those checks included.
+- **A whole-grid supply plan misses 1 s.** See [deferred checks](supply-plans.md#deferred-checks).
 - The overview and the scan still visit every node, in tight loops. Reusing the summaries of unchanged stations is the next step.
 - Give the contexts for queries spares for a proposed model, as the workers have.

@@ -40,6 +40,8 @@ We have no reference for how many loads the ratings allow. The planner sheds no 
 ## Cost
 
 Each pick-up or connection costs the rule's check and one more solution, both over the whole grid, so the time grows with the square of its size.
+On a busy machine, a storm's plan takes 4 to 6 s at 420 stations once warm. At 4,200, a first limit of 60 million closes times branches took 101 s. A third of that took 52 s, because the plan went on
+energizing routes without load. Ending there too gives 31 s, for 922 of 8,566 loads, and each further plan continues.
 Remembering each busbar's limiting branch, so that its other feeders need no solution, gained nothing that we could measure: four fifths of the attempts succeed.
 Leaving the branches behind silent stations to the rule removed the estimates, which were 30% of the profile.
 Checking a batch of steps with one solution would be the next step. It needs a bound for each subset of the batch, and the rule's bounds for unknown readings.
@@ -56,3 +58,6 @@ to a source. `FeedSearch` tests those of the shortest path, each by a search tha
 | --- | --- | --- | --- | --- |
 | Found an overload | 42 | 43 | 48 | 52 |
 | Found one within 5 points of the worst | 36 | 38 | 43 | 50 |
+
+At 4,200 stations with measured flows, that search takes up to 23 ms for 16 trips, and 13 ms for 6 (250 openings of loaded switches, thread CPU time). A preview there tries 6, and then takes 9 ms
+in the median and at most 19. With estimated flows, the 90th percentile of all previews is still 22 ms.

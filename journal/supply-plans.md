@@ -185,3 +185,22 @@ No step of these storms is refused. Seeds above 300 and French storms above 6 we
 
 In seeds 331 and 336, `DISCONNECTOR_IN_TRAVEL` refuses the routes to the missed loads. In 331, one switchyard has five unknown disconnectors,
 and the planner does not try to part its busbars at the known selectors. It is not established that a permitted sequence reaches those loads.
+
+## Deferred checks
+
+**Problem.** A whole-grid plan took 3 to 4 s at 4,200 stations, and should take under 1 s. The checks of its 16,000 steps were 60% of that, so no tuning of the planner alone could reach it.
+
+We counted the checks of one storm by their situation. None of the 12,129 breaker closes onto a separated area without an unknown switch was refused, and none of the 1,449 plain ones within an island.
+The planner now takes such *routine* closes as permitted and goes on. Two mirrors of its study repeat its changes on other threads, and run those checks in the same state. If one fails, the plan starts again without deferral.
+So each step is still checked, and the plan is the same. Skipping those checks was rejected untried: it would be a second copy of the rules. Deferral is off with ratings or a command in doubt, where any close can be refused.
+
+`SupplyPlanTimings 4200 7` on 12 cores of a busy 2.8 GHz Xeon, in two alternating runs. Cells give the last three plans of each run; the old and the serial one ran at the same time.
+
+| Version | Time, s | Own gain |
+| --- | --- | --- |
+| 4df17610, as thread CPU time | 3.4 to 4.4 | |
+| A queue for free edges and paged hops in `RouteSearch`; bit sets for normal positions and releases; but also the new risks | 3.1 to 4.2 | Within the noise. The planner's own share of the profile fell from 41% to 34%, and the risks added 5% |
+| Deferred checks, and the orders are split on another thread | 1.3 to 1.4 | A factor of 2.5, for two more threads |
+
+The first plan of a new process takes 6 s instead of 9. **The target is still missed.** Of the planner's thread, 32% are the checks that can fail, 16% route searches, 12% the set-up and 11% the risks.
+The next steps are to search for the risks on another thread, and to skip the kernel's search for conflicts while no permit is outstanding, which is a quarter of a check.

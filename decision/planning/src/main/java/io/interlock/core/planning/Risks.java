@@ -42,7 +42,8 @@ public final class Risks {
                 feeds,
                 () -> IdleSwitches.movesNoPower(state.getTopology(), device)
                         ? Stream.empty()
-                        : TripOverloads.assessScenario(state, new Scenario().setPosition(device, isClose))));
+                        : TripOverloads.assessScenario(
+                                state, new Scenario().setPosition(device, isClose), /* isPreview= */ true)));
     }
 
     /** Returns the risks that {@code study} has, and {@code state} lacks. */
@@ -59,7 +60,7 @@ public final class Risks {
                         node -> true);
         Scenario scenario = new Scenario();
         IntStream.of(changed).forEach(device -> scenario.setPosition(device, graph.isClosed(device)));
-        return addOverload(state, feeds, () -> TripOverloads.assessScenario(state, scenario));
+        return addOverload(state, feeds, () -> TripOverloads.assessScenario(state, scenario, /* isPreview= */ false));
     }
 
     /** Returns the risks of {@code study} around {@code restoredNodes}. A single feed counts only if the normal state lacks it. */

@@ -22,18 +22,26 @@ final class TripOverloads {
     /** Each costs one or two solutions of the grid. */
     private static final int MAX_TRIP_COUNT = 16;
 
+    /** With 16, a preview of a breaker took over 20 ms at 4,200 stations. journal/planning-limits.md has what this misses. */
+    private static final int LARGE_PREVIEW_TRIP_COUNT = 6;
+
+    private static final int LARGE_BRANCH_COUNT = 4_000;
+
     /** A restoration changes the flows in a whole region. */
     private static final int MAX_RESTORATION_TRIP_COUNT = 64;
 
     private TripOverloads() {}
 
     /** Tries the branches whose flow {@code scenario} changes most, and counts only an overload that it causes or adds to. */
-    static Stream<Risk> assessScenario(InterlockState state, Scenario scenario) {
+    static Stream<Risk> assessScenario(InterlockState state, Scenario scenario, boolean isPreview) {
+        int tripCount = isPreview && countBranches(state.getModel()) > LARGE_BRANCH_COUNT
+                ? LARGE_PREVIEW_TRIP_COUNT
+                : MAX_TRIP_COUNT;
         return createRisk(
                 state.getModel(),
                 () -> DcLoadFlow.of(state.getTopology(), state.getPowerReadings())
                         .solveScenario(scenario)
-                        .findWorstTripOverload(MAX_TRIP_COUNT));
+                        .findWorstTripOverload(tripCount));
     }
 
     /** Tries the most loaded branches with an end at one of {@code restoredNodes}. */
@@ -42,10 +50,7 @@ final class TripOverloads {
         return createRisk(model, () -> {
             DcLoadFlow flows = study.computeFlows();
             FlowCase present = flows.solveScenario(new Scenario());
-            return IntStream.range(
-                            0,
-                            model.getDefinition().lines().size()
-                                    + model.getDefinition().transformers().size())
+            return IntStream.range(0, countBranches(model))
                     .filter(branch -> BranchLoading.getDefinition(model, branch).nodes().stream()
                             .mapToInt(model.getNodes()::requireIndex)
                             .anyMatch(restoredNodes::get))
@@ -78,5 +83,10 @@ final class TripOverloads {
                     BranchLoading.getDefinition(model, loading.branch()).id(),
                     percent);
         });
+    }
+
+    private static int countBranches(GridModel model) {
+        return model.getDefinition().lines().size()
+                + model.getDefinition().transformers().size();
     }
 }

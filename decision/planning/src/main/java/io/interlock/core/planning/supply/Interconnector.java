@@ -50,6 +50,9 @@ final class Interconnector {
     /** Closes the connections whose ends are synchronous already, or those whose ends are not. */
     void closeConnections(boolean areSynchronous) {
         for (List<Hop> connection : listConnections()) {
+            if (limiter.isExhausted()) {
+                return;
+            }
             int firstStep = plan.getStepCount();
             if (islands.areSynchronous(
                                     connection.getFirst().fromNode(),

@@ -110,6 +110,11 @@ final class PickUpLimiter {
                 && !(avoidsOverloadedIslands && balance.findIsland(node).isOverloaded());
     }
 
+    /** Returns whether no further step can be checked against the ratings. */
+    boolean isExhausted() {
+        return ratings != null && ratings.isExhausted();
+    }
+
     boolean hasLimits() {
         return balance != null;
     }
@@ -149,6 +154,8 @@ final class PickUpLimiter {
     Blocker findExceededLimit(int node, double powerMw) {
         if (balance == null) {
             return null;
+        } else if (isExhausted()) {
+            return RatingLimiter.WORK_LIMIT;
         }
         Island island = balance.findIsland(node);
         if (powerMw <= computeAllowanceMw(island)) {

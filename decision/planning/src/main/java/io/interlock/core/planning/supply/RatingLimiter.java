@@ -41,13 +41,13 @@ final class RatingLimiter {
     /** A smaller change is a rounding error. */
     private static final double MIN_TRANSFER_MW = 1e-6;
 
-    /** The closes that a plan may try, times the rated ends. That is 10 to 30 s of load flows. */
-    private static final long MAX_WORK = 60_000_000;
+    /** The closes that a plan may try, times the rated ends. A plan at 4,200 stations then ends before the console stops waiting. */
+    private static final long MAX_WORK = 20_000_000;
 
     /** New circuits and islands rarely take more than this share of a pick-up off a branch, unless they relieve it too. */
     private static final double MAX_RELIEF_SHARE = 0.75;
 
-    private static final Blocker WORK_LIMIT = new Blocker(
+    static final Blocker WORK_LIMIT = new Blocker(
             Cause.REFUSED, null, "The plan has reached its limit of load flows. Plan again after its orders have run.");
 
     private final PlanBuilder plan;
@@ -142,7 +142,7 @@ final class RatingLimiter {
      */
     @Nullable
     Blocker findExceededLimit(int node, double powerMw, BooleanSupplier close) {
-        if (work > MAX_WORK) {
+        if (isExhausted()) {
             return WORK_LIMIT;
         }
         NodeGraph graph = plan.getGraph();
@@ -179,6 +179,11 @@ final class RatingLimiter {
         latestFlowsMw = afterMw;
         recordLastStep(beforeMw, afterMw);
         return null;
+    }
+
+    /** Returns whether the plan has reached its limit of load flows. */
+    boolean isExhausted() {
+        return work > MAX_WORK;
     }
 
     private static boolean isViolation(double before, double after) {
