@@ -553,3 +553,26 @@ The check allowed the quarantine only from a new connection, because the record 
 One run reported a `NETWORK_SPLIT` without an override, in 3,989 cases. The opening did split the grid. The only other path led through a breaker that had been closed by command 10 s earlier, and had tripped 4 s later.
 Its RTU sends no termination, so the close could still act, and a refusal 0.7 s before the opening shows it as `COMMAND_PENDING`. An opening rule counts only if it is violated for every value of the unknown readings, so the permit was right.
 The check took that breaker for known. It now treats a switch as unknown only if its RTU has no termination, it has tripped back since a dispatch, and that dispatch's operating window is still open.
+
+## Checks with both protocols
+
+Each ran once, with mixed RTU behaviors and half of the dialed stations behind proxies, on a 32-core virtual machine whose other cores were saturated (load average 80 to 155). **All failed.**
+The three-core runs had the 17 kinds of [an earlier run](field-path.md#real-processes), 1,500 updates and 5 commands a second; the others had all kinds.
+
+| Commit | Cores; replicas | Stations: link, IEC 104, DNP3 | Faults | `ANSWER_TIME` | `RECOVERY` | Other rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| 42c6377d | 12; 3 | 60, a third each | 40 | 2 of 2,407; p99 86 ms | 0; at most 4.2 s | None |
+| 02f9120b | 3; 3 | 30, a third each | 40 | 651 of 2,680 | 1, [after an overflow](#recovery-after-an-overflow) | None |
+| 495780aa | 12; 5 | 90, a third each | 42 | 1,259 of 8,335 | 1, with 17 s after a kill of all processes | `OVERRIDABLE_RULES` 1, [a false positive](#overridable_rules-beside-a-pending-command). A time limit ended it during the first export; 4 of the last movements lack their dispatch in that |
+| 495780aa | 3; 3 | 30: 0, 15, 15 | 200 | 1,498 of 12,836 | 0; at most 3.8 s | See below. `COMMAND_RECORDS` 0 of 247 |
+
+**Whose share are the late answers?** The first run's two were DNP3 selects in its first second. They waited in the master behind its start-up, and then ran into the first fault. No other answer between faults took over 250 ms.
+In the second, nearly all fell into the first seconds and the 25 s after a replica's restart, and under 1% of the requests of two later quiet periods were late. In the third, HTTP and both proxies were late together, from the restart of all processes on.
+That points to cold processes without spare cores, but no run had an idle machine to prove it. The product's share is that a DNP3 master has one request outstanding, so one slow answer delays all later commands of its station. The check counts that again.
+
+| Row of the 200-fault run | Cause | State |
+| --- | --- | --- |
+| `TRIP_RECORDS`, 4 of 21,803 | Four false trips in one entry, at an RTU whose unset clock had restarted 4.5 hours lower. A late event was ordered before an event from before that step, and so added a change and a change back | Fixed: a late event is ordered only among the events since the last step back (`OwnedStreamTest`). If it is itself the switch's first event since that step, the error remains. The run was not repeated |
+| `LOGGED_TIMELY_EXECUTION`, 1 of 21,832 | A DNP3 direct operate was sent in time, and waited in an RTU that was paused for 5.1 s. The check allows the 5 s of an IEC 104 time tag, which DNP3 lacks | A [stated assumption](../docs/dnp3.md#assumptions). The check is unchanged |
+| `SECTION_CHANGE`, 1 of 1,149 | The changed breaker had tripped after a close without a termination, and read `COMMAND_PENDING` 0.2 s before the permit. Unknown to unknown changes no version | Probably a false positive; its reading at the dispatch was not replayed. The check is unchanged |
+| `OPENING_EXCEPTION`, 4 of 15,956 | One suspect address. Its close was in doubt at a station that reported 3 s late, and the workload's operators released that permit. The close then counted as uncommanded, beside another one | Open, and only partly traced. The order of the release and the report was not confirmed |

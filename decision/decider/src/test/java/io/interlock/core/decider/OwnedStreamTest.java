@@ -379,7 +379,10 @@ class OwnedStreamTest {
         "EC30 RC40 LO10 LC20, OPEN CLOSE",
         "EC20 RC40 LO10 LC20, OPEN CLOSE",
         // The station's clock is set back.
-        "EO5000 EC6000 EO10 EC20, OPEN CLOSE OPEN CLOSE"
+        "EO5000 EC6000 EO10 EC20, OPEN CLOSE OPEN CLOSE",
+        "EC900000 EO10 RO900010 LO20, OPEN",
+        // A previous owner returns long after its events.
+        "EC900000 RC900010 LO10 LC20, OPEN CLOSE"
     })
     void recordsEachMovementOnceInAnyOrderOfArrival(String steps, String expectedActions) {
         Owner current = startOwner("g2");
@@ -423,6 +426,19 @@ class OwnedStreamTest {
         } else {
             assertThat(recorded).hasSize(2);
         }
+    }
+
+    @Test
+    void firstEventAfterAClockStepIsRecordedOnceIfItIsLate() {
+        Owner successor = startOwner("g2");
+        successor.send(createEvent(CLOSED, 900_000L), createReadings(PointValue.CLOSED));
+
+        owner.send(createEvent(OPEN, 10L));
+        successor.send(createReadings(PointValue.OPEN));
+
+        List<String> recorded = describeMovements();
+        KnownBugs.expectFailure(
+                "late-event-after-clock-step", () -> assertThat(recorded).hasSize(1));
     }
 
     /** The events of the first opening and close are lost, and those of a second one have no tags. */

@@ -118,7 +118,9 @@ final class MovementRecorder {
                 .filter(inference -> (tagMs == null || tagMs <= inference.wallTimeMs())
                         && (mayBeOld || transaction.getLogTimeMs() - inference.logTimeMs() <= MAX_EVENT_DELAY_MS))
                 .toList();
-        TaggedEvent next = tagMs != null && mayBeOld && inferences.isEmpty() ? events.findNextEvent(tagMs) : null;
+        TaggedEvent next = tagMs != null && mayBeOld && inferences.isEmpty()
+                ? events.findNextEvent(tagMs, isLate ? MAX_TAG_LEAD_MS : Long.MAX_VALUE)
+                : null;
         if (tagMs != null && next != null && (isLate || next.timeTagMs() - tagMs <= MAX_TAG_LEAD_MS)) {
             applyEarlierEvent(device, streamId, event, next);
             return;
@@ -167,8 +169,10 @@ final class MovementRecorder {
         boolean hasSamePosition = event.position() == next.position();
         boolean isMovement = hasSamePosition == next.isMovement();
         SwitchEvents events = table.getEvents(event.device())
-                .markMovement(next, !hasSamePosition)
-                .addEvent(new TaggedEvent(event.position(), requireNonNull(event.timeTagMs()), isMovement));
+                .insertEvent(
+                        new TaggedEvent(event.position(), requireNonNull(event.timeTagMs()), isMovement),
+                        next,
+                        !hasSamePosition);
         Reading known = findKnownPosition(device);
         if (isMovement && !hasSamePosition && known != null) {
             for (Position position : known == Reading.OPEN

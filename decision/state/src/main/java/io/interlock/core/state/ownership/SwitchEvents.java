@@ -35,10 +35,18 @@ public record SwitchEvents(
         return taggedEvents.stream().anyMatch(event -> event.position() == position && event.timeTagMs() == timeTagMs);
     }
 
-    /** Returns the event with the earliest tag after {@code timeTagMs}. */
+    /** Returns the event with the earliest tag after {@code timeTagMs}, among those since the clock was last set back by over {@code maxStepMs}. */
     @Nullable
-    TaggedEvent findNextEvent(long timeTagMs) {
+    TaggedEvent findNextEvent(long timeTagMs, long maxStepMs) {
+        int startIndex = Math.max(0, taggedEvents.size() - 1);
+        while (startIndex > 0
+                && taggedEvents.get(startIndex - 1).timeTagMs()
+                                - taggedEvents.get(startIndex).timeTagMs()
+                        <= maxStepMs) {
+            startIndex--;
+        }
         return taggedEvents.stream()
+                .skip(startIndex)
                 .filter(event -> event.timeTagMs() > timeTagMs)
                 .min(Comparator.comparingLong(TaggedEvent::timeTagMs))
                 .orElse(null);
@@ -48,12 +56,14 @@ public record SwitchEvents(
         return new SwitchEvents(device, appendElement(taggedEvents, event), inferences, lastStreamId, backlogMovement);
     }
 
-    SwitchEvents markMovement(TaggedEvent event, boolean isMovement) {
+    /** Inserts {@code earlier} before {@code event}, so that its late arrival looks like no step of the clock, and sets {@code isMovement} of that. */
+    SwitchEvents insertEvent(TaggedEvent earlier, TaggedEvent event, boolean isMovement) {
         TaggedEvent marked = new TaggedEvent(event.position(), event.timeTagMs(), isMovement);
         return new SwitchEvents(
                 device,
                 taggedEvents.stream()
-                        .map(other -> other.equals(event) ? marked : other)
+                        .flatMap(other -> other.equals(event) ? Stream.of(earlier, marked) : Stream.of(other))
+                        .skip(taggedEvents.size() < MAX_COUNT ? 0 : 1)
                         .toList(),
                 inferences,
                 lastStreamId,
