@@ -30,8 +30,12 @@ public final class QueueDelayLimit {
         backlogStartMs = nowMs;
     }
 
+    public boolean isTakeover(long nowMs) {
+        return nowMs < takeoverEndMs;
+    }
+
     public long getLimitMs(RequestPriority priority, long nowMs) {
-        if (nowMs < takeoverEndMs) {
+        if (isTakeover(nowMs)) {
             return URGENT_DELAY_MS;
         }
         boolean isOverloaded = nowMs - Math.max(backlogStartMs, takeoverEndMs) > MAX_BURST_DURATION_MS;

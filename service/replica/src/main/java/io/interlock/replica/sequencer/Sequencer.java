@@ -59,6 +59,12 @@ public final class Sequencer {
     /** A pass may take half as long as the telemetry before it, so that requests advance while gateways catch up. */
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(20);
 
+    /**
+     * Multiplies the steps and the share of a pass in a takeover. Gateways then send batch after batch of watermarks, which can
+     * wait for a second, and the workers would idle beside a backlog.
+     */
+    private static final int TAKEOVER_PASS_FACTOR = 4;
+
     /** A user with no more waiting requests than this has not caused the backlog, and none of them is shed for its delay. */
     private static final int MAX_EXEMPT_REQUESTS_PER_USER = 8;
 
@@ -266,12 +272,12 @@ public final class Sequencer {
         }
         shedDelayedRequests();
         long startNs = context.getLoop().getMonotonicTimeNs();
-        long durationNs = Math.clamp(telemetryNsSincePass / 2, PASS_DURATION_NS, MAX_PASS_DURATION_NS);
+        int factor = delayLimit.isTakeover(speculative.readLogTimeMs()) ? TAKEOVER_PASS_FACTOR : 1;
+        int maxCount = factor * MAX_REQUESTS_PER_PASS;
+        long durationNs = Math.clamp(factor * telemetryNsSincePass / 2, PASS_DURATION_NS, MAX_PASS_DURATION_NS);
         telemetryNsSincePass = 0;
         int count = 0;
-        while (count < MAX_REQUESTS_PER_PASS
-                && context.getLoop().getMonotonicTimeNs() - startNs < durationNs
-                && runNextStep()) {
+        while (count < maxCount && context.getLoop().getMonotonicTimeNs() - startNs < durationNs && runNextStep()) {
             count++;
         }
         pipeline.appendOpenBatch();
@@ -279,7 +285,7 @@ public final class Sequencer {
             // Unlike a queued task, a timer runs only after the loop has read the gateways' sockets again.
             isPassScheduled = true;
             context.getLoop().schedule(0, this::runPass);
-        } else if (count == MAX_REQUESTS_PER_PASS) {
+        } else if (count == maxCount) {
             schedulePass();
         }
     }
