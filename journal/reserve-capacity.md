@@ -63,3 +63,56 @@ One run counted an accident: a close out of phase, by a trip 2 ms before the dri
 
 **Questions.** With 8 cores for each replica, and the unused seed 7717: what do leader faults cost against 4.0.0, what does the combined case cost, and does three times the large size answer routine load?
 The last needs 14 hosts, with four gateways and six for the field. The others get the ten of them with the least steal, four for the field, because two had no slack.
+
+The hosts were AMD EPYC machines without AVX-512. Each run had 25 s of warm-up, 600 commands a second, 10,000 tags, and 1,500,000 updates a second less those of the 820 silent stations. The models have no values for loading.
+Every 14 s the leader was paused for 3 s, killed, or slowed to a tenth. The *limit* is the measured round trips of the client and the peers, plus a sync. A fault's cell is its slowest answer in the next 7 s.
+
+The first six rows alternated, on a grid without wind farms and with 500 holds, which 4.0.0 needs. *Final* is ca5de27a with the [longer passes](#passes-in-a-takeover).
+
+| Run | Limit | p50; p90; p99; maximum | Failed; undecided | Paused | Killed | Slow | Steal, %: replicas; worst other host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4.0.0 | | 48; -; failed | **13.7%**; 42 | 3,079 | 3,393 | 10,424 | 0-1; 22 |
+| 24b012eb | 5.4 | 13; 31; 139; 622 | 0; 2 | 124 | 207 | 622 | 0-2; 26 |
+| 4.0.0 | | 53; -; failed | **13.1%**; 24 | 5,027 | 3,231 | 10,217 | 0-3; 13 |
+| 24b012eb | 6.2 | 10; 22; 117; 751 | 0; 2 | 178 | 199 | 750 | 1-3; 3 |
+| 4.0.0 | | 26; -; failed | **10.9%**; 21 | 4,934 | 2,318 | 8,396 | 0; 4 |
+| 24b012eb | 5.0 | 17; 40; 178; 719 | 0; 1 | 221 | 207 | 719 | 0-2; 27 |
+| Final, the same case | 5.0 | 10; 33; 105; 255 | 0; 4 of 46,722 | 255 | 222 | 175 | 0; 4 |
+| Final, wind farms and 5,000 holds, six faults | 4.9 | 15; 39; 229; 721 | 0; 16 of 85,927 | 303; 183 | 236; 152 | 518; 721 | 0-4; 17 |
+| Final, that grid with four bursts of load shedding, a model update and 300 consoles | 4.7 | 36; 182; 484; 747 | 0; 0 of 39,095. **36% of the bursts' commands** | | | | 0-1; 5 |
+| 132e6c04, 12,600 stations, routine load of 1,800 commands and 4,500,000 updates a second | 5.0 | failed | **76%**; 7 | | | | 0-1; 21 |
+
+No run had a verification mismatch. Two runs of 24b012eb and one of 4.0.0 each had an accident by a trip or reclosure at least 1.5 s after the command had reached its drive.
+Requests that met the first half second of a pause or kill took 88 to 178 without wind farms, and 123 to 303 with them.
+
+| p50 / p90 / p99 / maximum | 24b012eb, second run | Final, six faults | Final, combined |
+| --- | --- | --- | --- |
+| client, with the network and earlier attempts | 2.6 / 6 / 19 / 266 | 4.5 / 16 / 67 / 527 | 8.3 / **106** / **326** / 606 |
+| queued | 0.5 / 3 / 38 / **701** | 0.5 / 4 / 37 / 501 | 2.8 / 26 / 126 / 430 |
+| searching | 0.7 / 3 / 20 / 191 | 0.7 / 5 / 29 / 332 | 0.7 / 7 / 45 / 307 |
+| replicating | 3.3 / 6 / 13 / 31 | 3.3 / 7 / 20 / 466 | 4.9 / 11 / 30 / 251 |
+| Leader's state thread: computing, system calls, waiting for a core, % | 20, 5, 12 | 14, 4, 9 | 23, 4, 26 |
+| Leader: cores; on disk, %; paused by the collector, % | 3.4; 52; 3.4 | 3.2; 42; 2.9 | 5.4; 37; 5.9 |
+| The longest phase of the slowest 1% | queued 76% | client 39%, replying 26%, queued 24% | client 99% |
+
+The combined run had one election without a fault. 0.4% of its reads failed, and streams failed 175 times and were silent for up to 6.7 s. Its heap fell to 1.5 GB after the update.
+
+### Passes in a takeover
+
+After a slow leader, the successor in the first run of 24b012eb answered 20 to 54 requests in each 50 ms, and its workers used about one core. A pass ended after 32 steps, and the two gateways' next batches then took their turn.
+Each request needs two steps, and its copies up to three more. In a leader's first 2 s, a pass now has 128 steps and twice the telemetry's time. The two fault runs with it do not show its gain: the slow leaders cost 175, 518 and 721.
+It has no test of its own, because simulated time stands still while the state thread works.
+
+## What stands in the way
+
+The median is two to three times the limit. No failure met the target of 100 in its whole 7 s.
+
+1. **A slow leader was replaced after 200 to 290** in the three traced trials. One follower suspected it after 30 in two of them, but the other's timeout exceeded its gaps of 27, which add up slowly. The backlog then took 400 to drain.
+2. **Single searches** of 190 to 330, with or without a fault.
+3. **A burst** of 3,000 checks needs more cores than are free, so its own commands are shed.
+4. **The time outside the replica in the combined case is not traced.** Its median rose from 3 to 20-155 between the second burst and the activation, with 1% of steal on the load's host. Polls of the leader on other connections slowed too,
+   and those of the followers less. Streams carried 38 MB/s through the hosts' tunnels, which commands share. Steal, the cause in the first run, is therefore not the only one.
+5. **Stations that keep turning stale overload a replica.** At 12,600 stations the tunnel of the one gateway host that we inspected used a whole core, and on average 6,000 stations were stale. Moving the contexts between versions then took 45% of a follower's
+   workers. That run says nothing about routine load on a real network, and the model update was not tried at that size.
+
+The cold start and the standard size on 4 cores were not measured again.
