@@ -129,4 +129,5 @@ One file for each design decision, with the options that were tried, and one for
 - [Checks of version 4.0.0](checks-of-4.0.0.md)
 - [Checks of version 5.0.0](checks-of-5.0.0.md)
 - [The independent check of 5.0.0](independent-check.md)
+- [Earlier bugs, old data and the manual, before 5.0.0](release-checks.md)
 - [Leads that were not shown](open-leads.md)
