@@ -226,3 +226,8 @@ A leader was paused, slowed or killed every 14 s. The limit was 5.3 to 6.7 ms. T
 3. The other two rows show the hosts as much as the service: 400 to 500 further stations were stale, which makes checks dearer. They also show that nothing is in reserve for that.
 
 The cluster ran for 14 minutes.
+
+## The large size at three sites
+
+**Question.** It [failed 8% of its requests](takeover-under-load.md) through leader faults before the [work on reserve capacity](reserve-capacity.md). What does a failed leader cost there now?
+Five replicas of 8 cores do not fit on one machine. The smallest cluster has ten hosts of 8 cores: five replicas, two gateways, two for the field, and one for the load.
