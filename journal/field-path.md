@@ -242,7 +242,7 @@ These ran on an otherwise idle virtual machine with 32 AMD EPYC cores, three tim
 
     scripts/hard-traffic standard faults --seed 5151 --iec104-stations all    # or --dnp3-stations all
 
-That is the brief's load in a restoration, with a paused, a slow and a killed leader, at 02f9120b. No run had an accident or a mismatch.
+That is the standard load in a restoration, with a paused, a slow and a killed leader, at 02f9120b. No run had an accident or a mismatch.
 
 | Host wait, s | IEC 104: p50, p99, maximum | In the pause, slowdown, kill | DNP3: p50, p99, maximum | In the pause, slowdown, kill |
 | --- | --- | --- | --- | --- |

@@ -24,7 +24,7 @@ The bugs new-18 to new-29 have no script. Their tests are named in [`bugs/`](bug
 ## Data and backups of earlier releases
 
 `StoredFormatTest` has fixtures with seven decisions of each release. In addition, each release was built from its commit, and ran 14 s of its own benchmark on 12 stations. It then stored a tag and a backup.
-232ba623 started on its data directories, and again on the restored backup. Both times it raised the format level to 5, and the tag was listed and refused a command.
+232ba623 (for 1.0.0, c5f11f29) started on its data directories, and again on the restored backup. Both times it raised the format level to 5, and the tag was listed and refused a command.
 
 | Release | Decisions | Missing in the new export | Different | `audit verify` of one replica |
 | --- | --- | --- | --- | --- |
