@@ -231,3 +231,13 @@ The cluster ran for 14 minutes.
 
 **Question.** It [failed 8% of its requests](takeover-under-load.md) through leader faults before the [work on reserve capacity](reserve-capacity.md). What does a failed leader cost there now?
 Five replicas of 8 cores do not fit on one machine. The smallest cluster has ten hosts of 8 cores: five replicas, two gateways, two for the field, and one for the load.
+
+One run of ca5de27a with the longer passes: 20 ms between the sites, seed 7717, no wind farms, 500 holds, 10,000 tags, 90 s after a warm-up of 25 s. The limit was 23 ms. The hypervisor withheld 0 to 19% of the replicas' time.
+
+| | Requests | p50; p99; maximum | Failed; undecided |
+| --- | --- | --- | --- |
+| All | 90,635 | 37; 413; 1,800 | 113 (0.12%); 9 |
+| Outside the 7 s after each fault | 48,388 | 34; 103; 335 | 0; 3 |
+
+The slowest answers were 173 and 1,739 after the kills, 181 and 368 after the pauses, and 611 and 1,800 with a slow leader. All failures followed the second slow leader. The target of 200 held for two faults of six; the long ones were not traced.
+There was no mismatch, and one accident by a trip after the dispatch. The cluster ran for 4 minutes.
