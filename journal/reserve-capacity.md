@@ -116,3 +116,4 @@ The median is two to three times the limit. No failure met the target of 100 in 
    workers. That run says nothing about routine load on a real network, and the model update was not tried at that size.
 
 The cold start and the standard size on 4 cores were not measured again.
+[Mixed bursts at 420 stations](../docs/performance.md) were slow on 132e6c04, and we did not compare them with 4df17610, so the changes here remain suspects. By reading, the rule of one worker rarely applies there: it needs a waiting check of other users for each worker.
