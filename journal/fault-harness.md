@@ -564,11 +564,14 @@ The three-core runs had the 17 kinds of [an earlier run](field-path.md#real-proc
 | 42c6377d | 12; 3 | 60, a third each | 40 | 2 of 2,407; p99 86 ms | 0; at most 4.2 s | None |
 | 02f9120b | 3; 3 | 30, a third each | 40 | 651 of 2,680 | 1, [after an overflow](#recovery-after-an-overflow) | None |
 | 495780aa | 12; 5 | 90, a third each | 42 | 1,259 of 8,335 | 1, with 17 s after a kill of all processes | `OVERRIDABLE_RULES` 1, [a false positive](#overridable_rules-beside-a-pending-command). A time limit ended it during the first export; 4 of the last movements lack their dispatch in that |
+| 495780aa | 12; 3 | 60, a third each | 36 | 105 of 2,851 | 0; at most 3.4 s | None |
 | 495780aa | 3; 3 | 30: 0, 15, 15 | 200 | 1,498 of 12,836 | 0; at most 3.8 s | See below. `COMMAND_RECORDS` 0 of 247 |
 
 **Whose share are the late answers?** The first run's two were DNP3 selects in its first second. They waited in the master behind its start-up, and then ran into the first fault. No other answer between faults took over 250 ms.
 In the second, nearly all fell into the first seconds and the 25 s after a replica's restart, and under 1% of the requests of two later quiet periods were late. In the third, HTTP and both proxies were late together, from the restart of all processes on.
-That points to cold processes without spare cores, but no run had an idle machine to prove it. The product's share is that a DNP3 master has one request outstanding, so one slow answer delays all later commands of its station. The check counts that again.
+That points to cold processes without spare cores, but no run had an idle machine to prove it. The fourth run shows the share that remains with spare CPU time, about a third of its cores' on average. Between faults, no HTTP answer took over 159 ms, and no response of a proxy over 147. All 105 late answers had waited in a DNP3 master,
+which has one request outstanding, and all but one followed a lost quorum. In the episode that was read, about 40 commands a second arrived, each took about 15 ms, and the backlog of the outage outlasted the 5 s of recovery.
+Only faster commits would shorten that, since each refusal is logged before its response. The check stays strict.
 
 | Row of the 200-fault run | Cause | State |
 | --- | --- | --- |
