@@ -9,6 +9,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
@@ -19,6 +20,7 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.testing.KnownBugs;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.replica.ReplicaService;
@@ -36,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,31 @@ class ScriptedExecutionTest {
         assertThat(cluster.log.listChanges(StationLink.class).stream().skip(linkEventCount))
                 .allMatch(link -> link.status() == StationLink.Status.FRESH);
         assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+    }
+
+    @Test
+    void readShowsNoOutdatedReadingWhileTheLeaderLogsNothing() {
+        cluster.impairStation("A", true, 0);
+        cluster.runForMs(1_600);
+        group.addObserver(new LogObserver() {
+            @Override
+            public boolean dropsAppends(String replicaId) {
+                return true;
+            }
+        });
+        cluster.runForMs(600);
+
+        CompletableFuture<Reading> read = group.getFollowers()
+                .getFirst()
+                .getService()
+                .queryState(
+                        SYSTEM_USER,
+                        ReplicaService.Consistency.LINEARIZABLE,
+                        state -> state.getPointStatus("A.SPARE").reading());
+        cluster.runForMs(50);
+
+        boolean isKnown = read.state() == Future.State.SUCCESS && read.join() == Reading.OPEN;
+        KnownBugs.expectFailure("old-reading-in-read", () -> assertThat(isKnown).isFalse());
     }
 
     @Test
