@@ -44,6 +44,7 @@ Two smaller changes followed.
 | `tenfold-blackout` | 2,041; 33,000 | 2,040; **51,000** |
 | `tenfold` | 1,180; 19,000 | 1,109; **27,000** |
 
+**These changes were not timed in a cluster on an idle machine,** so it is open whether large reclosing has regained its latency, and has no undecided refusals.
 No other figure of the gate rose by over 6%. The longest check in the new mass silence, which we did not tune to, has 61,000 steps.
 
 | `StormBenchmark --trips BLACKOUT --permits 1000 --silent-percent 20` | Before: seed 1; seed 2 | Now |
