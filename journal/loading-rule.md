@@ -32,6 +32,10 @@ The tolerance between replicas was therefore raised from 0.005 to 0.05% of a rat
 The first version collapsed a full-size fault check on 12 cores: with most stations stale, each opening solved about 20 cases over 64 permits. An opening with unknown data of its own now needs no solution,
 and a check solves at most eight combinations of 32 permits. It adds no steps to the work meter, because a repeated check would only add work.
 
+In a cluster, the rule raised the median p99 of the standard restoration from 15 to 18 ms ([all runs](../docs/loading.md#accuracy-and-speed)); each run has about 900 requests, and the ranges overlap.
+Six large runs with `--loading`, three of them with the rule off, were all cut off by a timeout of 110 s that we had set too short or that they exceeded for an unknown reason. **No large figure exists.**
+What stands in the way: in the profile, about half of the time is in the cases for permits and lag, each of which repeats its supply searches and solves the whole grid.
+
 ## Against an AC load flow
 
 `AcLoadFlowTest` in `testing/load-flow-check` opens each closed load-breaking switch, and solves with PowSyBl Open Load Flow 3.0.2. Its loading is the current. *Over 110%* counts branches that were within their rating,
@@ -51,3 +55,6 @@ and *under 90%* the branches that gain over 1% of it, since some grids start ove
 | With one silent station, 14 of 536 overloading closes passed, and 386 of 4,990 safe ones were refused | A second case with the unknown switches open: 3 and 392. Adding all rerouted power to every path instead gave 2 and 485 |
 | A second reader's fuzzing found flows invented beside silent stations, stations with different lags, a line into a silent dead area, and a command that undoes a permit's relief | The uncorrected flows count too; the ends of a line are reconciled; the area is cut from its unknown supply; overloaded edges nearby are always judged |
 | Our first reconciliation treated a surplus at a bus as generation, and so cancelled the load that lagged | Only a deficit is drawn from the sources |
+
+After those changes, that fuzzer's first 150 seeds miss nothing in five modes, and 3 of 6,129 movements with four to seven permits. Fresh seeds found further misses beside a silent station. Two of the three that we replayed are fixed;
+the third needs a permit together with an open unknown switch on the path. [Known issues](../docs/known-issues.md) lists what remains.
