@@ -13,6 +13,8 @@
   | Up to 7 permits | 10,275 | 4 | 142% |
   | Different lags, and 100 ms between steps | 10,823 | 2 | 114% |
 
-- **Cause:** `OverloadCheck` solves the case in which unknown switches are open only without permits, and `PermitSubsets` solves a bounded number of combinations.
-  The first is confirmed by a test. One miss beside a silent station, from 67% to 167%, needed no second movement and is not explained.
-- **Open:** `BranchOverloadTest.combinesUnknownSwitchesWithPermits` is the expected failure.
+  On d94ff3b4, with 250 further seeds, the six cases had 8, 1, 0, 3, 2 and 0 misses. The first case also has 8 on the earlier seeds, so that is a regression.
+- **Causes:** `OverloadCheck` solves the case in which unknown switches are open only without permits. 2fca9115 added them to a hidden pick-up.
+  `PermitSubsets` solves a bounded number of combinations. Since db80d50c, with over eight outstanding permits, an opening that only de-energizes equipment is checked without any permit,
+  although a permitted close may supply that equipment. The fuzzer turns `LOAD_INTERRUPTION` off; otherwise such an opening needs an override of that rule.
+- **Open:** `BranchOverloadTest` has the expected failures `combinesUnknownSwitchesWithPermits` and `combinesADeEnergizingOpeningWithAPermitToCloseATie`.

@@ -439,6 +439,39 @@ class BranchOverloadTest {
         KnownBugs.expectFailure("missed-overloads", () -> assertRefused(decision, BRANCH_OVERLOAD));
     }
 
+    /** Alone, opening AR de-energizes 150 MW. After the close of BR, the tie Q of 100 MW carries them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9})
+    void combinesADeEnergizingOpeningWithAPermitToCloseATie(int unrelatedPermitCount) {
+        TestNetworkBuilder builder = createNetwork()
+                .selectStation("A")
+                .addBreaker("AR", "a", "ar", Position.CLOSED)
+                .selectStation("B")
+                .addBreaker("BR", "b", "br", Position.OPEN)
+                .selectStation("R")
+                .addRatedLine("P", "ar", "r", 10, 200)
+                .addRatedLine("Q", "br", "r", 10, 100)
+                .addRatedLoad("load R", "r", 150)
+                .selectStation("U");
+        IntStream.range(0, unrelatedPermitCount)
+                .forEach(index -> builder.addBreaker("U" + index, "u" + index, "v" + index, Position.OPEN));
+        interlock = new TestInterlock(
+                builder.buildDefinition(), RuleModes.of(Map.of(ReasonCode.LOAD_INTERRUPTION, RuleMode.DO_NOT_CHECK)));
+        interlock.connectStations();
+        reportFlows();
+        IntStream.range(0, unrelatedPermitCount)
+                .forEach(index -> assertAccepted(interlock.requestPermit("bob", "U" + index, CLOSE)));
+        assertAccepted(interlock.requestPermit("bob", "BR", CLOSE));
+
+        Decision decision = interlock.requestPermit("alice", "AR", OPEN);
+
+        if (unrelatedPermitCount == 0) {
+            assertRefused(decision, BRANCH_OVERLOAD);
+        } else {
+            KnownBugs.expectFailure("missed-overloads", () -> assertRefused(decision, BRANCH_OVERLOAD));
+        }
+    }
+
     @Test
     void cannotBeLocked() {
         assertThatThrownBy(() -> RuleModes.of(Map.of(BRANCH_OVERLOAD, RuleMode.LOCKED)))
