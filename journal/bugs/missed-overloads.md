@@ -15,6 +15,8 @@
 
   On d94ff3b4, with 250 further seeds, the six cases had 8, 1, 0, 3, 2 and 0 misses. The first case also has 8 on the earlier seeds, so that is a regression.
 - **Causes:** `OverloadCheck` solves the case in which unknown switches are open only without permits. 2fca9115 added them to a hidden pick-up.
-  `PermitSubsets` solves a bounded number of combinations. Since db80d50c, with over eight outstanding permits, an opening that only de-energizes equipment is checked without any permit,
-  although a permitted close may supply that equipment. The fuzzer turns `LOAD_INTERRUPTION` off; otherwise such an opening needs an override of that rule.
-- **Open:** `BranchOverloadTest` has the expected failures `combinesUnknownSwitchesWithPermits` and `combinesADeEnergizingOpeningWithAPermitToCloseATie`.
+  `PermitSubsets` solves a bounded number of combinations.
+- **Fixed:** From db80d50c on, with over eight outstanding permits, an opening that only de-energized equipment was checked without any permit, although a permitted close could supply that equipment.
+  A nearby close now ends that shortcut, and the first case has no miss in 10,880 movements again.
+- **Tried:** Solving the case with open unknown switches beside all permits too. The fourth case kept its 4 misses on the earlier seeds: the worst world opens only some of those switches.
+- **Open:** `BranchOverloadTest.combinesUnknownSwitchesWithPermits` is the expected failure.

@@ -465,11 +465,7 @@ class BranchOverloadTest {
 
         Decision decision = interlock.requestPermit("alice", "AR", OPEN);
 
-        if (unrelatedPermitCount == 0) {
-            assertRefused(decision, BRANCH_OVERLOAD);
-        } else {
-            KnownBugs.expectFailure("missed-overloads", () -> assertRefused(decision, BRANCH_OVERLOAD));
-        }
+        assertRefused(decision, BRANCH_OVERLOAD);
     }
 
     @Test

@@ -87,11 +87,7 @@ public final class OverloadCheck {
             return new LoadingVerdict(List.of(), firstDoubt, null, null, null);
         }
         CommandFlows alone = new CommandFlows(flow.solveScenario(scenario), null, yard);
-        // Among many permits, as in load shedding, an opening that only relieves the grid needs no further case.
-        IntSet surroundings =
-                !options.countsDistantPermits() && !command.isClose() && alone.isRelief(new DataQuality(flow))
-                        ? IntSets.emptySet()
-                        : alone.listSurroundings();
+        IntSet surroundings = listRelevantYards(alone);
         DcLoadFlow corrected = LaggingMeasurements.correctFlows(flow, surroundings, options.hasJustMoved());
 
         if (command.isClose()) {
@@ -124,9 +120,25 @@ public final class OverloadCheck {
                                 alone, command.isClose() ? List.of() : after.listParts(network, before)));
     }
 
+    /**
+     * Among many permits, as in load shedding, an opening that only relieves the grid needs no further case. That does not hold
+     * beside a permitted close, which may supply what the opening would de-energize.
+     */
+    private IntSet listRelevantYards(CommandFlows alone) {
+        IntSet surroundings = alone.listSurroundings();
+        boolean isRelief = !options.countsDistantPermits()
+                && !command.isClose()
+                && alone.isRelief(new DataQuality(flow))
+                && streamLoadBreakers(surroundings).noneMatch(device -> PermitSubsets.hasClosePermit(state, device));
+        return isRelief ? IntSets.emptySet() : surroundings;
+    }
+
+    private IntStream streamLoadBreakers(IntSet yards) {
+        return yards.intStream().flatMap(member -> IntStream.of(network.yardLoadBreakers[member]));
+    }
+
     private void addPermitCases(Scenario scenario, CommandFlows alone, IntSet surroundings, DataQuality quality) {
-        IntStream nearDevices =
-                surroundings.intStream().flatMap(nearYard -> IntStream.of(network.yardLoadBreakers[nearYard]));
+        IntStream nearDevices = streamLoadBreakers(surroundings);
         IntList devices = listPermitDevices(
                 options.countsDistantPermits()
                         ? IntStream.concat(nearDevices, IntStream.of(state.listOutstandingDevices()))

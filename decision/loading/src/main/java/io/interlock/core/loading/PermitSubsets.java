@@ -57,6 +57,10 @@ final class PermitSubsets {
                 && (status & (isClose(state, device) ? Status.CLOSE_PERMIT : Status.OPEN_PERMIT)) != 0;
     }
 
+    static boolean hasClosePermit(NetworkState state, int device) {
+        return isClose(state, device) && hasEffectivePermit(state, device, /* countsReclose= */ false);
+    }
+
     private static boolean isClose(NetworkState state, int device) {
         return YardBuses.getPosition(state, device) == 0;
     }
