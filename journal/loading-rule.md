@@ -33,8 +33,13 @@ The first version collapsed a full-size fault check on 12 cores: with most stati
 and a check solves at most eight combinations of 32 permits. It adds no steps to the work meter, because a repeated check would only add work.
 
 In a cluster, the rule raised the median p99 of the standard restoration from 15 to 18 ms ([all runs](../docs/loading.md#accuracy-and-speed)); each run has about 900 requests, and the ranges overlap.
-Six large runs with `--loading`, three of them with the rule off, were all cut off by a timeout of 110 s that we had set too short or that they exceeded for an unknown reason. **No large figure exists.**
+Six large runs with `--loading`, three of them with the rule off, were all cut off by a timeout of 110 s that we had set too short or that they exceeded for an unknown reason.
 What stands in the way: in the profile, about half of the time is in the cases for permits and lag, each of which repeats its supply searches and solves the whole grid.
+
+One later large restoration on an idle machine (267c0496, seed 8841) **collapsed:** 8,618 of 15,069 requests failed, and the collector paused the leader for 27% of the time. We recorded only a starved run at a quarter of that command rate.
+There, new factorizations were 55% of the rule's samples: 41% in the background refresh, and 14% in requests whose version was too far from the one shared snapshot. Cases for permits were 21%.
+Each factorization and each cached border allocates arrays of the grid's size, and a large replica promotes every survivor, which is our unconfirmed suspect for the pauses. We first guessed that several threads refresh at once, but only one does.
+The refresh also runs if the rule is DO_NOT_CHECK. A fix needs solutions that cost only what a command touches, such as a reduced network for each area.
 
 ## Against an AC load flow
 
