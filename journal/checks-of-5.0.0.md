@@ -96,7 +96,9 @@ The model that ran the last independent check read these. It ran something only 
 | Movements, late events and uploads | 613614c1, 02f9120b, 96c445a0 | None |
 | Power measurements | 0e9a0108, 401631ba; the gateway's part of 956181f8 | A cached reply counted as fresh during an event backlog. Fixed in 956181f8. A cache without events is now a stated assumption |
 | `BRANCH_OVERLOAD` | 9ca06bc4, db80d50c; `OverloadCheck` of 24b012eb | A fuzzer found five kinds of missed overloads, and 24b012eb fixed four. [Others remain](bugs/missed-overloads.md). Its cost had no bound, and a cluster on 12 cores did not start; db80d50c bounds it |
-| A refactoring of `Action` | c5f11f29 | None |
+| Its later changes | 2fca9115, da14abbe | The shortcut of db80d50c for a relieving opening ignored a permit to close a tie. Fixed in da14abbe, which was fuzzed too |
+| Marks of sources; `DeferredChecks` | 01a7ef30, 91d0b88d | None |
+| Late events after a clock step; passes in a takeover; a refactoring of `Action` | 93cc07dc, 1615be02, c5f11f29 | None |
 
 | Check or test | Strictness |
 | --- | --- |

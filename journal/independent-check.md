@@ -115,7 +115,31 @@ The same eight hosts answer them, with 2 cores for the voter. The run was on a78
 1. Do the promises on permits, reads and durability still hold on the last commit, at the full size, through leader faults, power losses and lost sites?
 2. Does a power measurement or a source's mark survive or outlive those faults wrongly, and does `BRANCH_OVERLOAD` hold for commands together meanwhile?
 
-The same eight hosts are the smallest cluster for that.
+The same eight hosts are the smallest cluster for that. The run had the code of e71db5fa, and lasted 530 s with seed 4301. Of its 432 stations, twelve were the added islands; 120 spoke IEC 104 and 180 DNP3.
+
+| Second | Fault | No answers from, to |
+| --- | --- | --- |
+| 21, 35, 57 | The leader is paused, killed, and loses power | |
+| 78 | Power loss of a gateway, for 6 s | |
+| 115 | The gateways and clients are cut from all replicas. At 122 everything loses power; started at 127 | 115, 133 |
+| 178 | The main site, with the leader, is cut from the other sites for 20 s, but not from clients and stations | |
+| 225 | The backup site, with the leader, is cut off and loses power, for 75 s | |
+| 343 | The same for the main site, until 385. At 365 the voter loses power for 4 s, and is then suspect | 367, 390 |
+| 420 | Power loss of all replicas and gateways, for about 4 s | 422, 431 |
+| 466 | The leader is killed | |
+| 489 | Three successive leaders are paused for 3 s, which is a majority | 489, 492 |
+
+**No promise on permits, reads or durability broke,** in 78,765 decisions and 12,264 commanded movements. All 23 rows of the client check had cases and no violation, and each detected its corrupted record.
+The four journals are equal, and no follower reported a mismatch. `audit verify` gave one hash and no mismatch on three replicas, in two to three minutes each. The fourth had not finished when the hosts were returned.
+
+- **Loading.** `TRUE_POWER` had 26,329 cases, `SOURCE_MARKS` 2,651, `JOINT_OVERLOADS` 1,620, `OVERLOADS` 347, `OVERRIDE_BRANCHES` 168 and `POWER_KEEPS_PERMITS` 9. Nothing judged the flows outside the added islands.
+  There, the rule refused 850 requests, 703 of them for unknown data. In all, 5,600 decisions noted that something was not checked.
+- **Time.** Outside the outages, 743 of the storm's 43,127 answers took over 250 ms or failed (142); the median was 31 ms and the p99 528. Of those, 426 followed an outage by at most 8 s.
+  That is 1.7%, against 0.3% in the previous run, which had other faults and no loading. The cause was not traced.
+- **Elections.** Ten terms began between faults: at 9, three at 108, and six from 327 to 330, half of those because the leader's state thread did not get to run.
+- **Refusals.** Two decisions were undecided, and 34 had `ADDRESS_UNVERIFIED`.
+- **`COMMAND_RECORDS` failed once** in 1,222 cases, and one station never became fresh in a first attempt: [slow-dnp3-station](bugs/slow-dnp3-station.md).
+- **`LOGGED_TIMELY_EXECUTION` and `TRIP_RECORDS` each failed seven times,** for dispatches of the client check: [client-check-dispatches](bugs/client-check-dispatches.md). Each was logged, timely and safe.
 
 ## On one machine
 
@@ -131,8 +155,10 @@ On separate machines, under 0.6% of the answers outside outages were late.
 | 4a643a2c | 20, with clock steps | 32,407 | `ANSWER_TIME`: 30%. `RECOVERY`: 17 s after a kill of all processes |
 | 5e296961 | 16, with DNP3, a log-only voter, sites and empty disks | 25,607 | `ANSWER_TIME`: 23%. `RECOVERY`: 7 and 8 s after faults of gateways. `COMMAND_RECORDS`: 2 |
 | a78cd68b | 14, with three replicas and DNP3 | 20,982 | `ANSWER_TIME`: 27%. `RECOVERY`: 5, 10 and 24 s, the last after a kill of all processes. `COMMAND_RECORDS`: 2, at RTUs that operate on the select |
+| 401631ba | With loading | | No result: 340 terms in 5 minutes, with most workers in the loading check. db80d50c bounded its cost |
+| 5ecd55e6 | 4, with loading and DNP3 | 13,629 | `ANSWER_TIME`: 47%, with over 100 terms. `TRUE_READINGS`: 1. Two rows of the client check had too few cases to detect their corruption |
 
-In the last run, `ONE_LEADER` failed because it demanded three voters, while one of three replicas was rebuilding an empty disk. It now demands a majority, which is still three of five. Nobody else has read that change.
+In the run on a78cd68b, `ONE_LEADER` failed because it demanded three voters, while one of three replicas was rebuilding an empty disk. It now demands a majority, which is still three of five. Nobody else has read that change.
 
 ## Findings
 
@@ -140,7 +166,9 @@ In the last run, `ONE_LEADER` failed because it demanded three voters, while one
 | --- | --- |
 | With address translation between replicas, an empty disk was never admitted, so the default fault check could not pass | Fixed in 45e9897f; the fourth run passed `EMPTY_DISK` |
 | The unexplained `ADDRESS_UNVERIFIED` needs no fault. In all five stations that had it, the RTU had ignored a select, and a breaker tripped 8 to 38 s later. 16 refusals were of breaker openings | Open, as trip-after-ignored-select. The rule is as designed. It could exempt a trip of several breakers, or one that is later than a breaker's own operating window |
-| At a DNP3 RTU that operates on the select, commanded openings are recorded as trips. Since bb2bbdee the fault check exempts them | Open, as false-trip-on-select |
+| At a DNP3 RTU that operates on the select, commanded openings are recorded as trips. Since bb2bbdee the fault check exempts them | [Fixed](bugs/false-trip-on-select.md), and the exemption is gone |
+| `BRANCH_OVERLOAD` missed overloads in a fuzzer, and a bound on its cost then added a miss with only two permits | That one is fixed in da14abbe. Others are open, as [missed-overloads](bugs/missed-overloads.md) |
+| A read showed a reading that was 2.07 s old | Open, as [old-reading-in-read](bugs/old-reading-in-read.md) |
 | Two trips were recorded twice | Open, as [doubled-trip-after-outage](bugs/doubled-trip-after-outage.md) |
 
 ## Earlier bugs
@@ -157,8 +185,9 @@ In the last run, `ONE_LEADER` failed because it demanded three voters, while one
 
 ## Not checked
 
-- Any commit after a78cd68b at the full size, and a run of 200 faults. No run lasted over 12 minutes. 7148b775 ran once with 12 stations and three faults on two cores, where `ANSWER_TIME`, `RECOVERY` and `PROGRESS` failed.
+- Any commit after e71db5fa at the full size, such as da14abbe, and a run of 200 faults. No run lasted over 12 minutes. 7148b775 ran once with 12 stations and three faults on two cores, where `ANSWER_TIME`, `RECOVERY` and `PROGRESS` failed.
 - A passing run of `scripts/client-check`. That last run was its only one, and `--skip-expiry`, which it now rejects, stopped the replicas before the client's export. The other runs started both programs in the same way, by another script.
+- Supply plans within capacity and ratings, and that they avoid a marked source; the last commit without loading on separate machines.
 - The SCADA proxies on separate machines; a power loss that tears a block or undoes a rename; real RTUs.
 - Restores, forced recovery, upgrades and changes of members under load; JWTs; planned handovers of stations; `/v1/last-known-state`.
 - A close at the far end of a withdrawn circuit, a farm that sustains its island, and an interrupted upload of a model.
