@@ -136,7 +136,7 @@ The four journals are equal, and no follower reported a mismatch. `audit verify`
   There, the rule refused 850 requests, 703 of them for unknown data. In all, 5,600 decisions noted that something was not checked.
 - **Time.** Outside the outages, 743 of the storm's 43,127 answers took over 250 ms or failed (142); the median was 31 ms and the p99 528. Of those, 426 followed an outage by at most 8 s.
   That is 1.7%, against 0.3% in the previous run, which had other faults and no loading. The cause was not traced.
-- **Elections.** Ten terms began between faults: at 9, three at 108, and six from 327 to 330, half of those because the leader's state thread did not get to run.
+- **Elections.** Ten terms began between faults: at 9, three at 108, and six from 327 to 330, of which three began because the leader's state thread did not get to run.
 - **Refusals.** Two decisions were undecided, and 34 had `ADDRESS_UNVERIFIED`.
 - **`COMMAND_RECORDS` failed once** in 1,222 cases, and one station never became fresh in a first attempt: [slow-dnp3-station](bugs/slow-dnp3-station.md).
 - **`LOGGED_TIMELY_EXECUTION` and `TRIP_RECORDS` each failed seven times,** for dispatches of the client check: [client-check-dispatches](bugs/client-check-dispatches.md). Each was logged, timely and safe.
@@ -146,7 +146,7 @@ The four journals are equal, and no follower reported a mismatch. `audit verify`
 Each run had 420 stations, 150,000 updates a second, `--restoration`, the SCADA proxy and both checkers, on 12 cores of a loaded machine. Times there say little:
 leaders handed over 5, 80 and 42 times in the second to fourth run because their state thread got no core, and the third ran under `libfaketime`. In the three runs that were traced, the late answers came in the first minute
 and in the periods with restarts, while cold processes shared those cores, and under 1% were late in the last 30 s. No run alternated two commits, so a regression of cold starts is not excluded.
-On separate machines, under 0.6% of the answers outside outages were late.
+On separate machines, at most 1.7% of the answers outside outages were late.
 
 | Commit | Faults | Decisions | Rows that failed |
 | --- | --- | --- | --- |
