@@ -219,6 +219,72 @@ What stands in the way:
 2. **Faults:** queueing dominates 43-70% of them (old: 46-70%). The standard size shows no gain; searching, `client` and replicating dominate there.
 3. **Reclosing regressed** on a quiet host; the cause is untraced. The state thread waits for a core, and the slowest requests are queued or in `client`, which includes retries.
 
+## The release
+
+Each case ran three times on an otherwise idle AMD EPYC virtual machine with 32 cores, with `scripts/hard-traffic SIZE CASE --brief --seed 8841`, a seed that nobody had tuned to. That is 20 s after a warm-up of 15.
+*Host wait* is for how long the cores waited for the host, summed over one round of all its cases. No run had an accident or a mismatch, unless its row says so. [Separate machines](reserve-capacity.md#the-releases-figures) have their own table.
+
+### Standard size
+
+The first three cases ran on 86a97c96, before the last searches and compiler settings, alternately with 4.0.0. Their host waits were 4, 2 and 1 s, and 27, 1 and 1 for 4.0.0.
+The others ran on 132e6c04, with host waits of **314, 135 and 70 s.** They alternated with the baseline's restoration, and not with an earlier build of their own case, so they show no gain or loss.
+
+| Case | Limit | p50; p90; p99; p99.9; maximum | Failed; undecided | Longest phase of the slowest 1% | State thread: computing, system calls, waiting for a core, % | Leader: on disk; paused, % | Cores of the replicas | Old: p50; p99; maximum |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Routine | 1.5 | 3.4; 4.7; 8.6; 11; 13 | 0; 0 | replicating 30% | 7, 3, 8 | 15; 0.1 | 2.1 | 4.0.0: 3.1; 9.1; 13 |
+| | 1.3 | 3.0; 4.3; 7.8; 11; 12 | 0; 0 | client 26% | 6, 4, 8 | 14; 0.1 | 2.0 | 3.0; 7.5; 15 |
+| | 1.1 | 2.6; 3.7; 7.5; 9.4; 10 | 0; 0 | client 35% | 5, 3, 6 | 12; 0.1 | 1.8 | 2.7; 6.8; 12 |
+| Restoration | 1.9 | 4.7; 8.3; 15; 24; 39 | 0; 0 | searching 84% | 6, 2, 6 | 15; 0.2 | 3.0 | 4.0.0: 3.2; 11; 71 |
+| | 1.4 | 4.1; 7.5; 15; 29; 40 | 0; 0 | searching 95% | 6, 2, 7 | 14; 0.2 | 2.9 | 3.2; 11; 98; 1 undecided |
+| | 1.3 | 3.8; 7.0; 15; 26; 30 | 0; 0 | searching 95% | 5, 3, 6 | 13; 0.2 | 2.6 | 2.9; 10; 81; 3 undecided |
+| Kill | 1.6 | 4.6; 8.7; 17; 40; 50 | 0; 0 | searching 79% | 6, 2, 6 | 15; 0.3 | 2.3 of two | 4.0.0: 4.4; 16; 162; 1 undecided |
+| | 1.4 | 3.9; 7.7; 14; 38; 42 | 0; 0 | searching 63% | 5, 2, 6 | 12; 0.2 | 2.0 | 4.0; 16; 136; 1 undecided |
+| | 1.4 | 4.1; 7.7; 15; 31; 37 | 0; 0 | searching 47% | 5, 2, 7 | 13; 0.1 | 2.0 | 3.7; 17; 97 |
+| Faults | 1.8 | 5.3; 10; 20; 38; 46 | 0; 0 | searching 68% | 5, 2, 7 | 14; 0.3 | 2.6 of two | Baseline, without faults: 77% fail |
+| | 1.7 | 4.8; 8.5; 18; 39; 39 | 0; 0 | searching 79% | 4, 2, 6 | 12; 0.2 | 2.4 | 83% |
+| | 1.6 | 4.9; 9.5; 27; 55; **95** | 0; 0 | searching 95% | 4, 2, 6 | 12; 0.2 | 2.6 | 92% |
+| Reclosing | 1.7 | 4.5; 7.5; 13; 20; 35 | 0; 0 | searching 75% | 8, 4, 11 | 17; 0.2 | 2.6 | |
+| | 1.6 | 4.6; 8.1; 23; 54; **118** | 0; 0 | searching 100% | 9, 4, 11 | 17; 0.2 | 3.1 | |
+| | 1.7 | 4.6; 7.9; 16; 25; 35 | 0; 0 | searching 100% | 9, 3, 10 | 17; 0.2 | 2.8 | |
+| Silence | 1.7 | 4.5; 8.2; 16; 22; 27 | 0; 0 | searching 94% | 5, 3, 7 | 14; 0.2 | 2.5 | |
+| | 1.7 | 4.4; 7.9; 16; 29; 50 | 0; 0 | searching 89% | 6, 2, 6 | 14; 0.2 | 2.4 | |
+| | 1.5 | 4.4; 8.3; 16; 22; 23 | 0; 0 | searching 84% | 7, 2, 6 | 14; 0.2 | 2.4 | |
+| Shedding; the bursts' slowest were 40, 35 and 35 | 1.7 | 3.6; 6.3; 16; 28; 32 | 0; 0 | replicating 41% | 9, 4, 6 | 19; 0.4 | 3.3 | |
+| | 1.6 | 3.7; 6.5; 15; 19; 22 | 0; 0 | replicating 50% | 10, 4, 7 | 19; 0.5 | 3.3 | |
+| | 1.5 | 3.6; 5.8; 12; 25; 34 | 0; 0 | replicating 50% | 9, 4, 6 | 19; 0.3 | 3.2 | |
+| Mixed, with 2, 1 and 1 elections | 1.9 | 5.4; 20; 75; 130; **174** | 0; **1** | queued 39% | 10, 3, 9 | 21; 1.2 | 5.2 | |
+| | 1.6 | 4.9; 20; 57; 104; **186** | 0; **1** | replicating 47% | 5, 3, 8 | 19; 1.2 | 5.4 | |
+| | 1.5 | 4.5; 11; 29; 78; **116** | 0; 0 | searching 58% | 6, 3, 7 | 19; 0.8 | 5.2 | |
+
+The 6,000 commands of the mixed bursts had a p50 of 53, 275 and 27. Their slowest took **1,282** and **357** in the first and last run, and in the second **655 failed.** Before the redesigns, on an easier grid, that case had a maximum of 60.
+The cause, and that of its elections, was not traced in these runs.
+
+The median is two to three times the limit. In a restoration, the slowest requests wait for their own check, and no thread or disk is busy for more than a fifth of the time. 4.0.0 has the lower median and p99 there, on a grid without auto-reclose or wind farms, with 1.9 cores.
+
+### Large size
+
+The restoration and the faults ran on da14abbe, with host waits of 42, 5 and 8 s. They alternated with 4.0.0's restoration with 500 holds, which **exceeded our timeout of 125 s all three times,** so there is no comparison. The third run of the faults did not fit into the time.
+The other cases ran **once,** on 267c0496, with host waits of 1 to 11 s and without an older build. Failed requests count as 10 s.
+
+| Case | Limit | p50; p90; p99; p99.9; maximum | Failed; undecided | Longest phase of the slowest 1% | State thread: computing, system calls, waiting for a core, % | Leader: on disk; paused, % | Cores of the replicas; MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Restoration | 2.0 | 6.5; 19; 202; failed | **55** of 18,711; 1 | queued 78% | 32, 8, 8 | 42; 4.2 | 10.2; 3,244 |
+| | 2.6 | 5.7; 14; 35; 70; 108 | 0; 0 | searching 40% | 30, 9, 9 | 42; 3.0 | 9.5; 3,242 |
+| | 2.3 | 6.9; 21; 312; failed | **106** of 18,675; 0 | queued 84% | 35, 8, 10 | 42; 3.9 | 10.7; 3,254 |
+| Faults: 212, 293 and 158 | 2.4 | 9.0; 28; 97; 205; 293 | 0; 2 | queued 42% | 22, 5, 12 | 39; 4.7 | 7.5 of two; 3,253 |
+| **1,885,** 203 and 152 | 2.6 | 9.1; 47; 536; 1,052; 1,885 | 0; 4 | queued 92% | 20, 5, 11 | 51; 5.0 | 8.1 of two; 3,232 |
+| Restoration with `--loading`; 3 elections | 2.6 | failed; 1,032 for the answered | **8,618** of 15,069; 0 | client 85% | 15, 2, 20 | 23; **27** | 16.5; **4,654** |
+| Reclosing | 1.8 | 9.4; 27; 71; 138; 208 | 0; 4 | searching 70% | 31, 8, 17 | 40; 5.5 | 14.9; 3,218 |
+| Silence | 1.3 | 4.8; 16; 66; 188; 281 | 0; 4 | searching 41% | 23, 8, 12 | 38; 4.2 | 10.2; 3,242 |
+| Shedding; bursts up to 111 | 2.2 | 4.5; 11; 28; 44; 60 | 0; 0 | client 40% | 33, 10, 9 | 43; 3.1 | 7.5; 3,221 |
+| Mixed; **2,922** of the bursts' 6,000 failed | 2.0 | 5.8; 34; 184; 415; 787 | 0; 1 | queued 49% | 27, 7, 15 | 39; 4.9 | 11.1; 3,263 |
+
+What stands in the way, none of it traced:
+
+1. **Two of three restorations failed requests, without a fault or an election.** Their slowest answers waited in the leader's queue. The three runs of b4de9887 above failed none, with another seed and a warm-up of 20 s, so **a regression is not excluded.**
+2. **With loading, the leader spends 27% of its time in collector pauses,** and needs 1.4 GB more. That points to the allocation or the retained memory of the load flow or the power values.
+3. Reclosing had a median of 9.4 and 4 undecided refusals, against 34 to 82 and 8 to 152 on b4de9887. That is one run, with another seed.
+
 ## An hour on separate machines (025cefe, before 4.0.0)
 
 The large restoration with 5,000 holds, seed 9301, had a p50 of 11 and a p99 of 108, and 0.34% of its requests failed. Outside a model activation and two leader kills, the p99 was 77 and 0.03% failed.
