@@ -19,7 +19,8 @@ They ran on 4df17610 (14), c5f11f29 (102) and 232ba623 (59), with about one core
 
 Five of the 168 first failed in their set-up, and held when repeated: field-1, field-3, field-4, operations-10 and new-3. Their clusters had not started or answered in time, with up to three on two cores.
 
-67 of the scripts for the rules and the field ran again on bf6d561e, two at a time on two cores. 66 held. **field-4 failed** there: 9 of 20 openings just after a gateway's failure were refused. It had held on c5f11f29, and was not traced.
+67 of the scripts for the rules and the field ran again on bf6d561e, two at a time on two cores. 66 held. **field-4 failed** there: 9 of 20 openings just after a gateway's failure were refused as `UNDELIVERABLE`.
+It had held on c5f11f29, and held once more alone on those cores. The takeover probably exceeded the [150 ms that a dispatch waits](../docs/permits.md#opening-at-a-silent-station); that was not traced.
 
 The bugs new-18 to new-29 have no script. Their tests are named in [`bugs/`](bugs), in [cluster identity](cluster-identity.md) for new-20 and new-22, and are `RequestCredentialTest` for new-19.
 
