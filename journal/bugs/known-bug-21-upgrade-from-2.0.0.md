@@ -72,3 +72,6 @@ Applying telemetry was 92% of its state thread at level 5, of which looking up t
 | Seconds for which the cores waited for the host | 17; 0; 364 | 1; 0; 480 |
 
 The two comparable pairs gain 17 and 28%, which is within the spread of these runs. `MovementFloodBenchmark` on a busy machine showed no difference.
+
+On ab6356fc and the idle Xeon, 111 of 10,743 commands and 159 of 10,649 empty entries failed. About 85% of the shed requests fell into the first 4 s in which a new replica led at level 4, with its state thread running for 96% of the time.
+A leader of 4.0.0 shed in only one sample, so we had overrated its share. The first checks on a cold state thread are what remains. A run at a tenth of the changes, on 12 saturated cores, had 331 failures. The gateway-first order did not run.
