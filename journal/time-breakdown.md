@@ -281,9 +281,25 @@ The other cases ran **once,** on 267c0496, with host waits of 1 to 11 s and with
 
 What stands in the way, none of it traced:
 
-1. **Two of three restorations failed requests, without a fault or an election.** Their slowest answers waited in the leader's queue. The three runs of b4de9887 above failed none, with another seed and a warm-up of 20 s, so **a regression is not excluded.**
+1. **Two of three restorations failed requests, without a fault or an election.** Their slowest answers waited in the leader's queue. The three runs of b4de9887 above failed none, with another seed and a warm-up of 20 s, and the comparison below shows **a regression.**
 2. **With loading, the leader spends 27% of its time in collector pauses,** and needs 1.4 GB more. That points to the allocation or the retained memory of the load flow or the power values.
 3. Reclosing had a median of 9.4 and 4 undecided refusals, against 34 to 82 and 8 to 152 on b4de9887. That is one run, with another seed.
+
+### The large restoration against 4df17610
+
+The same case and seed, alternately with c3f742d5, on a noisy host.
+
+| Build | Host wait, s | p50; p99; maximum | Failed | Elections | Peaks after the first 2 s | CPU s of the replicas |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4df17610 | 425 | no result in 130 s | | | | |
+| c3f742d5 | 832 | 178; failed | **1,487** | 1 | 1,716 to 3,721 | 211 |
+| 4df17610 | 130 | 10; 64; 346 | 0 | 0 | 174 to 346 | 228 |
+| c3f742d5 | 163 | 12; 591; **1,144** | 0 | 2 | 81 to 142 | 201 |
+| 4df17610 | 403 | 6.2; 29; 255 | 0 | 0 | 120 to 255 | 182 |
+| c3f742d5 | 123 | 7.1; 317; failed | **9** | 0 | 60 to 99 | 202 |
+
+**The start of the storm has regressed, and the rest has improved.** In the two comparable runs, the new build has a backlog in the first 2 s after the warm-up of 15 s, which the old one lacks. Its later peaks are less than half as long.
+The first suspect is slower code during the warm-up, from [compiling without speculation](reserve-capacity.md) (0d9d3953). It was not tested by itself. Runs on separate machines, with a warm-up of 25 s, failed no request.
 
 ## An hour on separate machines (025cefe, before 4.0.0)
 
