@@ -68,3 +68,8 @@ legitimate, so no fix of the service changes the odds.
 
 Readings that are 2 s old are rightly stale, so a stall of that length still fails a test that expects a permit. That happened
 once afterwards: the test paused one IEC 104 gateway, and the script paused the other twice, the field and the leader.
+
+## A click while a new hold moves the buttons
+
+`showsTheTagsOfAWireAtTheFarEndOfItsLine` failed once: the page showed the new hold, but the click on "Add portable earth…" had opened no dialog. The hold that it left then failed `showsATagOnEveryPageThatItAffects`.
+The test clicked without waiting for the hold, whose 400 characters appear above that button. We infer that the button moved between the driver's hit test and its click; that was not reproduced. The test now waits for the hold.

@@ -213,6 +213,8 @@ abstract class CommandCases extends AbstractConsoleCases {
     void showsTheTagsOfAWireAtTheFarEndOfItsLine() {
         browser.searchElement("S1.132.L4");
         addHold("x".repeat(400));
+        // The hold appears above the buttons, and moves them.
+        browser.waitForElement("aside [data-value=HOLD]");
         browser.clickButton("Add portable earth…");
         browser.typeText("[name=note]", "Tower 4" + Keys.ENTER);
         browser.waitForText("dialog [role=alert]", "record it with \"A crew has already applied this earth\".");
